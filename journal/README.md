@@ -185,6 +185,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [The layers of a shard's leader](shard-layers.md)
 - [What we assume of our libraries](libraries.md)
 - [The controllers' rules and constants](tuning.md)
+- [Switches that are off by default](switches.md)
 - [The simulator, and how we know that it can fail](simulator.md)
 - [Fault runs on real processes](fault-runs.md)
 - [The promises checker in the repository](promises-checker.md)
@@ -216,7 +217,6 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [The peak from cold, and ten times it](cold-peak.md)
 - [The third release on separate machines](separate-machines.md)
 - [Where the time goes](where-the-time-goes.md)
-- [The climb to ten times the peak](climb.md)
 
 ### Testing
 

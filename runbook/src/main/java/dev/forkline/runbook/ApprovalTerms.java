@@ -6,7 +6,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who may decide an approval, and who is told of it.
+ * Who may decide an approval, and who is told of it. By default anyone with the role may, since
+ * terms that nobody meets block the workflow, and a lone person on call is often its starter. Set
+ * them where a write needs a second person, once people sign in. See journal/approvals.md.
  *
  * @param approvers groups; empty if anyone with the role may
  * @param notStarter whether whoever started or resumed any of the workflow's runs is barred

@@ -9,7 +9,12 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** What a tool keeps away from guessing: some of its arguments, and parts of its output. */
+/**
+ * What a tool keeps away from guessing: some of its arguments, and parts of its output. That is
+ * nothing by default, since every read that depends on them must then wait. Name a value that one
+ * workflow must not send on behalf of another, or whose calls cost too much to waste. See
+ * journal/switches.md.
+ */
 record NeverGuess(Set<String> args, List<List<String>> outputs) {
   private static final Pattern OUTPUT_PATH =
       Pattern.compile("(?:[^.\\[\\]]++|\\[\\d++])(?:\\.[^.\\[\\]]++|\\[\\d++])*+");

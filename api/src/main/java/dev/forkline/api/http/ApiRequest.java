@@ -108,7 +108,11 @@ public final class ApiRequest {
     return routing.request().getHeader(name);
   }
 
-  /** From RFC 7240's {@code Prefer: wait=SECONDS}, within the API's limit; or else 0. */
+  /**
+   * From RFC 7240's {@code Prefer: wait=SECONDS}, within the API's limit; or else 0. Waiting saves
+   * a second request. It is off, since the caller then learns late that its submission is safe. Ask
+   * for it if you would wait for the end anyway. See journal/small-costs.md.
+   */
   public long preferredWaitMillis() {
     for (String preferences : routing.request().headers().getAll("Prefer")) {
       var wait = PREFERRED_WAIT.matcher(preferences);

@@ -92,6 +92,11 @@ record WorkflowView(
     return of(found, found.steps().stream().map(StepView::of).toList(), apiRequest);
   }
 
+  /**
+   * With digests in place of outputs, so that a large answer is short. It is off, since most
+   * callers want the values. Ask for it to check outputs that you can compute. See
+   * journal/scale-rig.md.
+   */
   static CompletableFuture<WorkflowView> withDigests(
       Reply.Found found, PieceSource source, ApiRequest apiRequest) {
     return CompletableFuture.supplyAsync(

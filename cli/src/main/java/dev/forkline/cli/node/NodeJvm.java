@@ -116,6 +116,9 @@ public final class NodeJvm {
 
   private static String classPath(NodeRole role) {
     var entries = new ArrayList<>(nodeClassPath());
+    // A predictor of one's own can use what only its author knows, such as a service catalogue. It
+    // is off, since it replaces the built-in one and runs on the shards' threads. Try it where
+    // `forkline explain` shows answers that you could predict. See journal/switches.md.
     String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
     if (role == NodeRole.COORDINATOR && !predictor.isEmpty()) {
       if (!Files.isRegularFile(Path.of(predictor))) {

@@ -10,7 +10,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only hosts that a namespace's tools may call.
+ * The only hosts that a namespace's tools may call, and so send its secrets to. There is no limit
+ * by default, since only an operator knows the hosts. Set one where a namespace's admins are not
+ * trusted with the workers' network. See journal/reaching-tools.md.
  *
  * @param allow each as {@link HostPattern} reads it
  */

@@ -5,7 +5,9 @@ import dev.forkline.core.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a cluster's admin allows one namespace, in the whole cluster. Null is no limit.
+ * What a cluster's admin allows one namespace, in the whole cluster. Null is no limit, and the
+ * default, since a quota refuses an alert even while the cluster is idle. Set one to cap a tenant
+ * below its fair share. See journal/switches.md.
  *
  * @param maxLive workflows that have not ended
  * @param maxRate new workflows a second

@@ -25,6 +25,11 @@ public record BucketBackups(
    */
   public record LastBackup(BackupId id, long takenAt, long bytes, long uploadedBytes) {}
 
+  /**
+   * The default, since only an operator has a bucket, and a backup holds every output unencrypted.
+   * Turn them on for any cluster that must outlive the loss of all its disks. See
+   * journal/backups-to-a-bucket.md.
+   */
   static final BucketBackups OFF = new BucketBackups(null, 0, null, null);
 
   /** Since when there has been no new backup, on the cluster's clock. */

@@ -7,8 +7,11 @@ import java.util.List;
 /**
  * What an operator has asked of the placement.
  *
- * @param leadIn the regions whose coordinators lead while they can; empty for all
- * @param replicas how many each shard is to have
+ * @param leadIn the regions whose coordinators lead while they can. It is empty, for all, by
+ *     default, since naming one leaves the others' cores idle. Name the region that has the tools,
+ *     and no call crosses to another. See journal/regions.md.
+ * @param replicas how many each shard is to have. It is three unless five are asked for, which
+ *     store and send more. Five survive two losses, so choose them to span regions.
  */
 @Since(Formats.SIXTH)
 public record PlacementPolicy(List<String> leadIn, int replicas) {

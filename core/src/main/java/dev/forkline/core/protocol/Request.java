@@ -225,7 +225,9 @@ public sealed interface Request {
    *
    * @param sendRest true if the cluster of a backup made none of the later writes, else null
    * @param index which item of an {@code at_once}
-   * @param newKey true if it is to be sent again under a new idempotency key, else null
+   * @param newKey true if it is to be sent again under a new idempotency key, else null. It is off,
+   *     since the old key stops a second effect if the person is wrong. Ask for it if the tool
+   *     repeats an error that it has stored under that key. See journal/bugs/RP9.md.
    */
   record Resolve(
       WorkflowKey key,

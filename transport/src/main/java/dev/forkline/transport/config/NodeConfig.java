@@ -54,7 +54,9 @@ public record NodeConfig(
    * @param historyMillis from {@code history}; 0 if not given
    * @param diskBudgetBytes from {@code disk_budget}; 0 if not given
    * @param replaceAfterMillis from {@code replace_after}; 0 if not given
-   * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead
+   * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead. It
+   *     is off, since its cores then run no workflow. Turn it on in a far third region, where a
+   *     leader added 1.1 s to the wait. See journal/regions.md.
    * @param workerSecrets the lines of {@code worker_token_file}
    * @param oidc null if only Forkline's own tokens are taken
    * @param publicUrl where people reach the console, with no slash at its end; empty if not given
@@ -95,10 +97,15 @@ public record NodeConfig(
   /**
    * @param secrets a directory with a directory of secrets for each namespace, or with those of its
    *     pool
-   * @param count how many workers the process hosts
-   * @param locks a directory that workers in other containers of this host share
+   * @param count how many workers the process hosts. More save a JVM each, but die together, so
+   *     raise it only to try many workers on one machine. See journal/switches.md.
+   * @param locks a directory that workers in other containers of this host share, so that one can
+   *     prove that another has exited, and its doubts need no force. There is none by default,
+   *     since only the operator can mount one. Set it in containers. See journal/switches.md.
    * @param health where it answers health checks
-   * @param linkLocal the link-local addresses that tools may call
+   * @param linkLocal the link-local addresses that tools may call. There are none by default, since
+   *     clouds serve credentials there. List one only if a tool lives at it. See
+   *     journal/switches.md.
    * @param pool null for one of the cluster's own workers
    */
   public record Worker(

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * A coordinator's {@code oidc}: whose JWTs it takes, and where people sign in.
+ * A coordinator's {@code oidc}: whose JWTs it takes, and where people sign in. With it, the audit
+ * trail and approvals know persons, and not only tokens. It is off until an issuer is named. Name
+ * one once several people share a cluster. See journal/sign-in-and-audit.md.
  *
  * @param issuer exactly as its JWTs spell it
  */
