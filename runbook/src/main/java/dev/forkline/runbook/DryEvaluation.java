@@ -37,11 +37,16 @@ import org.jspecify.annotations.Nullable;
 final class DryEvaluation {
   private static final String NOTICE = "a notice";
 
+  /** One call that may follow. With {@code stops}, the tried step's round is taken for the last. */
+  private record LaterCall(String site, int step, int item, boolean stops) {}
+
   private final Step tried;
   private final IntPredicate isOpenRow;
   private final boolean knowsInput;
   private final OutputCheck.Callee callee;
   private final Runbook runbook;
+  private final Json output;
+  private final Scope atStart;
   private final SwayedSteps swayed = new SwayedSteps();
 
   /**
@@ -58,46 +63,69 @@ final class DryEvaluation {
   /** Whether the tried step's {@code repeat} has come to a {@code while} that is not known. */
   private boolean mayStop;
 
+  private boolean stops;
+
+  /** Null until it is needed: the arguments that the output would give if it had no slashes. */
+  private @Nullable Map<LaterCall, JsonNode> slashlessArgs;
+
+  /** Set if this evaluation only gathers those, and judges nothing. */
+  private @Nullable Map<LaterCall, JsonNode> gathered;
+
   /**
    * @param isOpenRow tells the places in the step's list whose replies are yet to come
-   * @param scope with the output on trial
+   * @param before without the output on trial
    */
   DryEvaluation(
       Step tried,
       IntPredicate isOpenRow,
-      Scope scope,
+      Scope before,
+      Json output,
       boolean knowsInput,
       OutputCheck.Callee callee) {
     this.callee = callee;
     this.tried = tried;
     this.isOpenRow = isOpenRow;
-    this.scope = scope;
+    this.output = output;
+    atStart = before.with(tried.index(), tried.view(output));
+    scope = atStart;
     this.knowsInput = knowsInput;
     runbook = scope.runbook();
   }
 
   /** The place and the cause, or null if nothing is known to fail. */
   @Nullable String firstFailure() {
-    Scope before = scope;
-    rehearseAll(false);
+    rehearseAll();
     if (mayStop && failure == null) {
-      scope = before;
+      scope = atStart;
       skipped = null;
-      rehearseAll(true);
+      stops = true;
+      rehearseAll();
     }
     return failure;
   }
 
-  /** With {@code stops}, that round is taken to be the last, whose outputs later steps may read. */
-  private void rehearseAll(boolean stops) {
+  /** A runbook may put slashes of its own beside the output's, so it is evaluated once more. */
+  private JsonNode slashlessArgsOf(LaterCall call) {
+    if (slashlessArgs == null) {
+      Json slashless = OpenArgs.withoutSlashes(output);
+      var other =
+          new DryEvaluation(tried, isOpenRow, atStart, slashless, knowsInput, (_, _) -> null);
+      slashlessArgs = new HashMap<>();
+      other.gathered = slashlessArgs;
+      var _ = other.firstFailure();
+    }
+    return slashlessArgs.getOrDefault(call, MissingNode.getInstance());
+  }
+
+  private void rehearseAll() {
     int count = runbook.steps().size();
     boolean ended = false;
     for (int index = tried.index() + 1; index < count && !ended && failure == null; index++) {
-      runbook.bordersBefore(index).forEach(border -> rehearse(border, stops));
+      runbook.bordersBefore(index).forEach(this::rehearse);
       ended = rehearse(runbook.steps().get(index));
     }
     if (!ended) {
-      runbook.bordersBefore(count).forEach(border -> rehearse(border, stops));
+      runbook.bordersBefore(count).forEach(this::rehearse);
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
     isReached = false;
@@ -111,7 +139,7 @@ final class DryEvaluation {
     return failure;
   }
 
-  private void rehearse(Border border, boolean stops) {
+  private void rehearse(Border border) {
     if (skipped != null && border.block().isOrLiesIn(skipped)) {
       return;
     }
@@ -185,6 +213,10 @@ final class DryEvaluation {
     return runs != null && step.isEnd() && step.standpoint().setting.guard() == null;
   }
 
+  private Foresight.Gaps gaps() {
+    return gathered == null ? OpenArgs.GAPS : OpenArgs.GAPS_OF_ALL_TEXTS;
+  }
+
   private Site site(String name, int position) {
     return new Site(name, new ScopeBindings(scope, runbook.outline(), position));
   }
@@ -245,13 +277,22 @@ final class DryEvaluation {
         values = item == null ? values : values.with(item, index);
         JsonNode args = fill(call.args());
         if (!allSucceeded && anyReadOutput && !budget().isSpent()) {
-          OpenArgs.objection(args, it -> callee.objection(step, it)).ifPresent(this::fail);
+          put(step, new LaterCall(name, step.index(), index, stops), args);
         }
         if (call.sharedKey() != null) {
           isInKey = dialect() != Dialect.ORIGINAL;
           fill(call.sharedKey());
           isInKey = false;
         }
+      }
+    }
+
+    private void put(Step step, LaterCall call, JsonNode openArgs) {
+      if (gathered == null) {
+        OpenArgs.objection(openArgs, () -> slashlessArgsOf(call), it -> callee.objection(step, it))
+            .ifPresent(this::fail);
+      } else if (OpenArgs.hasTextWithGaps(openArgs)) {
+        gathered.put(call, openArgs);
       }
     }
 
@@ -282,7 +323,7 @@ final class DryEvaluation {
       List<JsonNode> items =
           switch (forEach) {
             case Template.Value(var list) when readsOutput(forEach) ->
-                foresight(list).triedItems(OpenArgs.GAPS);
+                foresight(list).triedItems(gaps());
             case Template.Items(var written) ->
                 written.stream()
                     .filter(this::readsOutput)
@@ -309,7 +350,7 @@ final class DryEvaluation {
       if (!whole.isPojo() || !readsOutput(value)) {
         return whole;
       }
-      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAPS);
+      JsonNode sketch = foresight(value.expression()).sketch(gaps());
       anyReadOutput |= !sketch.equals(OpenArgs.GAP);
       return foreseeing.isSpent() ? whole : sketch;
     }
@@ -341,6 +382,7 @@ final class DryEvaluation {
     private JsonNode sketch(Template.Text text) {
       var known = new ArrayList<>(List.of(text.pieces().getFirst()));
       var untried = new ArrayList<>(known);
+      boolean isMixed = false;
       for (int i = 0; i < text.expressions().size(); i++) {
         JsonNode part =
             valueOrGap(new Template.Text(List.of("-", ""), List.of(text.expressions().get(i))));
@@ -349,12 +391,23 @@ final class DryEvaluation {
           String letters = part.asText().substring(1);
           known.add(known.removeLast() + letters + after);
           untried.add(untried.removeLast() + (readOutput ? "1" : letters) + after);
+          isMixed |= readOutput && !isPartOfOutput(text.expressions().get(i));
         } else {
           known.add(after);
           untried.add(after);
         }
       }
-      return known.size() == 1 ? valueOrGap(text) : OpenArgs.textWithGaps(known, untried);
+      return known.size() == 1
+          ? valueOrGap(text)
+          : OpenArgs.textWithGaps(known, isMixed ? null : untried);
+    }
+
+    /** Whether it can hold none of the runbook's own text. */
+    private boolean isPartOfOutput(Expression expression) {
+      return expression.isPlainPath()
+          && expression.accesses().stream()
+              .allMatch(
+                  it -> it.variable() == Variable.STEPS && values.place().formulaOf(it) == null);
     }
 
     private Template filled(Template part) {
@@ -434,7 +487,9 @@ final class DryEvaluation {
     }
 
     private void fail(String cause) {
-      failure = failure != null ? failure : name + ": " + cause;
+      if (failure == null && gathered == null) {
+        failure = name + ": " + cause;
+      }
     }
 
     @Override

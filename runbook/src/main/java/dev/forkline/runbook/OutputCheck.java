@@ -123,7 +123,8 @@ public final class OutputCheck {
         new DryEvaluation(
             step,
             place == null ? other -> other > 0 : place.isOpen(),
-            scope.with(step.index(), step.view(whole)),
+            scope,
+            whole,
             place != null,
             callee);
     String failure = rest == Rest.EVERYTHING ? rehearsal.firstFailure() : rehearsal.failureAtEnd();

@@ -7,7 +7,6 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -251,13 +250,18 @@ class OutputCheckTest {
     assertThat(check.flawOf(Json.parse("\"cart\""))).isNull();
   }
 
-  @Test
-  @KnownBug("GW7")
-  void norIsOneThatGoesWithTheRunbooksOwnSlash() {
-    String image = "${{ steps.w + \"/\" + steps.l.version }}";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "args: {v: '${{ steps.w + \"/\" + steps.l.version }}'}",
+        "args: {v: '${{ steps.w + \"/\" }}${{ steps.l.version }}'}",
+        "args: {v: '${{ [steps.w, \"app\"].join(\"/\") + steps.l.version }}'}",
+        "for_each: ['${{ steps.w }}/'], args: {v: '${{ item + steps.l.version }}'}",
+        "for_each: ['${{ steps.w }}/'], args: {v: '${{ item }}${{ steps.l.version }}'}"
+      })
+  void norIsOneThatGoesWithTheRunbooksOwnSlash(String fields) {
     Runbook runbook =
-        runbook(
-            "steps: [%s, %s, {id: z, tool: t, args: {v: '%s'}}]".formatted(WRITE, LATER, image));
+        runbook("steps: [%s, %s, {id: z, tool: t, %s}]".formatted(WRITE, LATER, fields));
     var check =
         OutputCheck.ofAnyWorkflow(
             runbook,
@@ -266,6 +270,27 @@ class OutputCheckTest {
                 args.tree().path("v").asText().matches(".*/[^:]*") ? args + " has no tag" : null);
 
     assertThat(check.flawOf(Json.parse("\"registry\""))).isNull();
+    assertThat(check.flawOf(Json.parse("\"registry/team\""))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "args: {v: '${{ steps.w + \"/\" + steps.l.version }}'}",
+        "args: {v: '${{ steps.w + \"/\" }}${{ steps.l.version }}'}",
+        "for_each: ['${{ steps.w }}/'], args: {v: '${{ item + steps.l.version }}'}"
+      })
+  void butTheOutputsSlashBesideThatOneIsItsFault(String fields) {
+    Runbook runbook =
+        runbook("steps: [%s, %s, {id: z, tool: t, %s}]".formatted(WRITE, LATER, fields));
+    var check =
+        OutputCheck.ofAnyWorkflow(
+            runbook,
+            runbook.steps().getFirst(),
+            (_, args) -> args.toString().matches(".*/.*/.*") ? "args.v has two slashes" : null);
+
+    assertThat(check.flawOf(Json.parse("\"registry\""))).isNull();
+    assertThat(check.flawOf(Json.parse("\"registry/team\""))).endsWith("has two slashes");
   }
 
   @ParameterizedTest

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +54,9 @@ public final class Foresight {
   /**
    * What a sketch has in place of what is not known.
    *
-   * @param between makes a text with a gap between each two of its known pieces. It gets those
-   *     twice, the second time with a harmless stand-in for each that is on trial
+   * @param between makes a text with a gap between each two of its known pieces
    */
-  public record Gaps(JsonNode whole, BiFunction<List<String>, List<String>, JsonNode> between) {}
+  public record Gaps(JsonNode whole, Function<List<String>, JsonNode> between) {}
 
   /** What the expression's place takes. */
   public enum Wanted {

@@ -73,22 +73,16 @@ final class OpenTexts {
   /** Wholly a gap, unless a known piece rests on the value on trial. */
   static JsonNode sketch(Foreseen text, Foresight.Gaps gaps) {
     var known = new ArrayList<>(List.of(""));
-    var untried = new ArrayList<>(known);
+    boolean isAnyTried = false;
     for (Part piece : piecesOf(text)) {
       if (piece.isSure() && piece.value() instanceof Known(String letters, boolean isTried)) {
         known.add(known.removeLast() + letters);
-        untried.add(untried.removeLast() + (isTried ? plain(letters) : letters));
+        isAnyTried |= isTried;
       } else {
         known.add("");
-        untried.add("");
       }
     }
-    return known.equals(untried) ? gaps.whole() : gaps.between().apply(known, untried);
-  }
-
-  /** A piece on trial may hold the runbook's own text too, so only its slashes go. */
-  private static String plain(String piece) {
-    return piece.replace("/", "");
+    return isAnyTried ? gaps.between().apply(known) : gaps.whole();
   }
 
   private static List<Part> piecesOf(Foreseen text) {
