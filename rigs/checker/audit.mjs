@@ -48,5 +48,6 @@ export function checkActs({ record, rule, finals }) {
 }
 
 export const FORGERIES = {
-  [RULE]: ({ acts }) => acts.push(acts.find(({ action }) => action === "approve")),
+  [RULE]: ({ acts, tries }) =>
+    acts.push(acts.find(({ action, target }) => action === "approve" && tries.some(({ wf }) => wf === target))),
 };

@@ -96,10 +96,10 @@ test("each rule of regions, founding, buckets and the later stories passes a sou
     rules.flatMap(({ broken }) => broken),
     [],
   );
-  // These judge workloads that this record lacks.
-  const absent = ["V213", "V241", "V240"];
-  const ids = rules.map(({ id }) => id).filter((id) => id.slice(1) >= 198 && !absent.includes(id));
-  assert.ok(doctor([loadRegions], ids));
+  // It needs the newer workload on three regions, which no saved record has.
+  const absent = "V213";
+  const ids = rules.map(({ id }) => id).filter((id) => id.slice(1) >= 198 && id !== absent);
+  assert.ok(doctor([loadRegions, load], ids));
 });
 
 test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
