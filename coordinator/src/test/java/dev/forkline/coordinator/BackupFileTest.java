@@ -10,7 +10,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

@@ -20,7 +20,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.replication.Log;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;

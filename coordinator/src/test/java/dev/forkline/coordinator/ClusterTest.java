@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.store.listing.Query;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -15,7 +15,7 @@ import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.store.listing.Query;
 import dev.forkline.store.listing.Summary;
 import java.io.IOException;

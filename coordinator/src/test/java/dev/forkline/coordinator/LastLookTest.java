@@ -17,7 +17,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;

@@ -17,7 +17,7 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.config.NodeConfig;

@@ -14,17 +14,17 @@ public final class Wording {
   private Wording() {}
 
   /** The text in quotes, on one line, cut short if it is long. */
-  static String quote(String text) {
+  public static String quote(String text) {
     return show(TextNode.valueOf(text));
   }
 
-  static String show(JsonNode value) {
+  public static String show(JsonNode value) {
     String text = value.toString();
     return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
   }
 
   /** Names the choice that {@code typed} is a slip for, or else gives {@code otherwise}. */
-  static String fix(String typed, Collection<String> choices, String otherwise) {
+  public static String fix(String typed, Collection<String> choices, String otherwise) {
     return meant(typed, choices).map(near -> "Change it to " + quote(near) + ".").orElse(otherwise);
   }
 

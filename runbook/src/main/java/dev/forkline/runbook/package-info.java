@@ -1,8 +1,10 @@
 /**
- * Runbooks and tools: what they say, and what a step asks for once its inputs are known.
+ * The values, names and limits that all of Forkline shares. The packages below read, check and
+ * evaluate definitions.
  *
- * <p>Everything here is immutable and pure. The same source and values give the same answer on
- * every node, which is what lets a step be evaluated on guesses now and on real results later.
+ * <p>Everything in this module is immutable once it is read, and pure. The same source and values
+ * give the same answer on every node, which is what lets a step be evaluated on guesses now and on
+ * real results later.
  */
 @NullMarked
 package dev.forkline.runbook;

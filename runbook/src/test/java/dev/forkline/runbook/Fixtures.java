@@ -8,6 +8,10 @@ import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.scope.Scope;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.List;
 import java.util.Map;
 
@@ -49,8 +53,8 @@ public final class Fixtures {
   }
 
   /** The scope after the first steps have given these outputs. */
-  static Scope scope(Runbook runbook, String input, String... outputs) {
-    Scope scope = Scope.start(runbook, "inc-1", STARTED_AT, json(input)).in(Dialect.SORTING);
+  public static Scope scope(Runbook runbook, String input, String... outputs) {
+    Scope scope = runbook.firstScope("inc-1", STARTED_AT, json(input)).in(Dialect.SORTING);
     for (int step = 0; step < outputs.length; step++) {
       scope = scope.with(step, runbook.steps().get(step).view(json(outputs[step])));
     }

@@ -7,7 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -3,10 +3,10 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolCredentials;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.ToolCredentials;
 import dev.forkline.worker.auth.AwsSigner;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;

@@ -7,9 +7,9 @@ import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.HostLimit;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.runbook.HostPattern;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.HostPattern;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 
 /** Sets and shows the hosts that a namespace's tools may call. */

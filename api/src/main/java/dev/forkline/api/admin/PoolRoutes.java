@@ -11,7 +11,7 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.pools.PoolRoster;
 import dev.forkline.core.state.PoolId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.transport.WorkerToken;
 import java.time.Instant;
 import java.util.List;

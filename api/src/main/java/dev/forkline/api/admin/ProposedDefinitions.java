@@ -6,23 +6,24 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Claim;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.LostParameters;
-import dev.forkline.runbook.Mistake;
-import dev.forkline.runbook.RequestShape;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Settle;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
-import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.arguments.LostParameters;
+import dev.forkline.runbook.arguments.UnusedArgs;
+import dev.forkline.runbook.document.Includes;
+import dev.forkline.runbook.document.Mistake;
 import dev.forkline.runbook.file.ApplyBody;
 import dev.forkline.runbook.file.DefinitionId;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
+import dev.forkline.runbook.lint.SettleMisfits;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.tool.KnownTools;
+import dev.forkline.runbook.tool.RequestShape;
+import dev.forkline.runbook.tool.Settle;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -205,7 +206,7 @@ final class ProposedDefinitions {
                 return;
               }
               Json source = stored.current().source();
-              List<Mistake> misfits = Settle.misfits(source, known, this::tool);
+              List<Mistake> misfits = SettleMisfits.in(source, known, this::tool);
               if (!misfits.isEmpty()
                   && replaced.stream().anyMatch(it -> Settle.calls(source, it))) {
                 throw new ProblemException(

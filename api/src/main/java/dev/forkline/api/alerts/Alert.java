@@ -1,7 +1,7 @@
 package dev.forkline.api.alerts;
 
 import dev.forkline.api.http.RequestFields;
-import dev.forkline.runbook.AlertParts;
+import dev.forkline.runbook.route.AlertParts;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;

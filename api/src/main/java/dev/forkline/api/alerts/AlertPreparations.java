@@ -6,7 +6,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Route;
+import dev.forkline.runbook.route.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -9,7 +9,7 @@ import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.Route;
+import dev.forkline.runbook.route.Route;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

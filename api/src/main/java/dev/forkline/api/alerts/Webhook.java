@@ -8,7 +8,7 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.Volumes;
-import dev.forkline.runbook.Route;
+import dev.forkline.runbook.route.Route;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;

@@ -5,7 +5,7 @@ import dev.forkline.core.caching.NotEarly;
 import dev.forkline.core.explain.LateReads;
 import dev.forkline.core.speculation.StepStatistics;
 import dev.forkline.core.state.Program;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
-import dev.forkline.runbook.Undo;
+import dev.forkline.runbook.model.Undo;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

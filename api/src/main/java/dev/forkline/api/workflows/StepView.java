@@ -5,7 +5,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Undo;
+import dev.forkline.runbook.model.Undo;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.PendingSource;
 import dev.forkline.core.state.Mode;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

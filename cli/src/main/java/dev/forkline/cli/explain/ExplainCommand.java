@@ -11,7 +11,7 @@ import dev.forkline.core.explain.Explanation;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Names;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

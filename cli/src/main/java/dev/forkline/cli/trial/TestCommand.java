@@ -13,7 +13,7 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.core.state.Program;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -17,8 +17,8 @@ import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package dev.forkline.cli.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

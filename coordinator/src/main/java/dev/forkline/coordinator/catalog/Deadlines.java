@@ -1,9 +1,9 @@
 package dev.forkline.coordinator.catalog;
 
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolAddress;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolAddress;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

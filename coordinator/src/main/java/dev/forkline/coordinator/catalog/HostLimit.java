@@ -2,9 +2,9 @@ package dev.forkline.coordinator.catalog;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.HostPattern;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.HostPattern;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

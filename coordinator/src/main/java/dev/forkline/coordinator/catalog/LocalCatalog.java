@@ -8,7 +8,7 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.catalog;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.NewerSyntax;
+import dev.forkline.runbook.lint.NewerSyntax;
 import java.util.Optional;
 import java.util.stream.Stream;
 

@@ -1,9 +1,9 @@
 package dev.forkline.coordinator.catalog;
 
 import dev.forkline.coordinator.catalog.Namespace.TriggerEntry;
-import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.DefinitionId;
 import dev.forkline.runbook.file.Document;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

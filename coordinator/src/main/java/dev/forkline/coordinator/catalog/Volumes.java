@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.replication.CorruptSnapshotException;
-import dev.forkline.runbook.Route;
+import dev.forkline.runbook.route.Route;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;

@@ -15,7 +15,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;

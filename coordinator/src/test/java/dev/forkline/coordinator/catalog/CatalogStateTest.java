@@ -10,7 +10,7 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

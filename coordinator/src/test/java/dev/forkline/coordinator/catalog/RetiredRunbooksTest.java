@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

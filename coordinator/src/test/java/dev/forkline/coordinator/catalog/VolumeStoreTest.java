@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.store.Archive;
 import dev.forkline.store.Stores;
 import dev.forkline.store.expiry.Retention;

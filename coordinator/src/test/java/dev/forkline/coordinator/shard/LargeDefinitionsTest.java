@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.stream.IntStream;

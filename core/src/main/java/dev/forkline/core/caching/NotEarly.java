@@ -1,6 +1,6 @@
 package dev.forkline.core.caching;
 
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 
 /** Why a tool's reads by GET wait for their turns. */
 public enum NotEarly {

@@ -3,11 +3,11 @@ package dev.forkline.core.explain;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import dev.forkline.runbook.Ordering;
-import dev.forkline.runbook.StaleTime;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Use;
-import dev.forkline.runbook.WriteGroup;
+import dev.forkline.runbook.lint.StaleTime;
+import dev.forkline.runbook.model.Ordering;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.model.WriteGroup;
+import dev.forkline.runbook.scope.Use;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package dev.forkline.core.explain;
 
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;

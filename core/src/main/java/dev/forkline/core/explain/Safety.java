@@ -1,11 +1,11 @@
 package dev.forkline.core.explain;
 
 import dev.forkline.core.state.Program;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.RunbookLock;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.ToolEffect;
-import dev.forkline.runbook.Undo;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.model.RunbookLock;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.model.Undo;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package dev.forkline.core.explain;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Mode;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.WriteGroup;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.model.WriteGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;

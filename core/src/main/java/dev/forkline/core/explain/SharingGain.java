@@ -1,8 +1,8 @@
 package dev.forkline.core.explain;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package dev.forkline.core.explain;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.forkline.core.explain;
 
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.WriteGroup;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.model.WriteGroup;
 
 /** A change to a runbook that a {@link Graph} can suppose. Nothing is compiled again for it. */
 sealed interface Supposition {

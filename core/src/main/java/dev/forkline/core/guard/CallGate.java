@@ -4,7 +4,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 
 /** What a tool declares. A limit of 0 is not declared. */
 public record Quota(int concurrency, double rate, int burst, long timeoutMillis) {

@@ -8,8 +8,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Job;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Job;
+import dev.forkline.runbook.tool.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**

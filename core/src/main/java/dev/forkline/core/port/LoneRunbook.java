@@ -3,7 +3,7 @@ package dev.forkline.core.port;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Program;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 
 /** A catalog of one runbook and its tools. */
 public record LoneRunbook(Program program) implements Catalog {

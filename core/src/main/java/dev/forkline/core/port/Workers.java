@@ -4,7 +4,7 @@ import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

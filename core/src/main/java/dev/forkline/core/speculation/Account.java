@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.speculation.HedgeRecord.Payoff;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 
 /** Reports what one workflow needed, wasted and saved, to the records that its namespace keeps. */

@@ -6,7 +6,7 @@ import dev.forkline.core.guard.CallGate.Bid;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.speculation.Planner.Want;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

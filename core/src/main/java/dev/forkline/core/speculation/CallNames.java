@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.forkline.core.predictor.Clue;
-import dev.forkline.runbook.Step;
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

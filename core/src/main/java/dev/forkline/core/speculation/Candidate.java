@@ -1,6 +1,6 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.model.Invocation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

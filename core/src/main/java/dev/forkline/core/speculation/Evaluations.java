@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.predictor.Clue;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -8,14 +8,14 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.MarkedValues;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Use;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.runbook.model.MarkedValues;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
+import dev.forkline.runbook.scope.Use;
 import java.util.List;
 import java.util.Set;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Clue;
-import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.scope.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.protocol.Version;
-import dev.forkline.runbook.Ordering;
+import dev.forkline.runbook.model.Ordering;
 import java.util.List;
 
 /**

@@ -4,7 +4,7 @@ import static dev.forkline.core.speculation.Paths.END;
 import static dev.forkline.core.speculation.Paths.SURE;
 
 import dev.forkline.core.state.Glimpse;
-import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.scope.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -8,10 +8,10 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.GuessableFacets.Links;
 import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.core.state.Glimpse;
-import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Ordering;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Ordering;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.util.List;
 import java.util.function.Predicate;
 

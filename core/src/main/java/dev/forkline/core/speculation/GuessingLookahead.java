@@ -9,7 +9,7 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import dev.forkline.core.guard.CallGate.Bid;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.HedgeRecord.Payoff;
 import dev.forkline.core.speculation.Planner.Want;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 
 /** Gives a late read a second attempt, if those before it at its tool were worth their price. */

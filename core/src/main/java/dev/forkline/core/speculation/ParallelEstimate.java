@@ -1,7 +1,7 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 
 /** Works out, step by step, how much longer a workflow would have taken without guesses. */
 final class ParallelEstimate {

@@ -2,7 +2,7 @@ package dev.forkline.core.speculation;
 
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 
 /** Starts each read as soon as real results give its condition and arguments. */

@@ -5,7 +5,7 @@ import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

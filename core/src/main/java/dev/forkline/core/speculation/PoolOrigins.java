@@ -1,8 +1,8 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.Use;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Use;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package dev.forkline.core.speculation;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Poll;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Invocation;
+import dev.forkline.runbook.model.ItemRows;
+import dev.forkline.runbook.model.Poll;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

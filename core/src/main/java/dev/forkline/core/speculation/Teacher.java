@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Question;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.WorkRation;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
 
 /** What a wasted call costs one workflow: the {@link WastePrice}, under the operator's settings. */
 final class WorkflowPrices {

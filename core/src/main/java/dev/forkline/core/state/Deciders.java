@@ -2,7 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
-import dev.forkline.runbook.ApprovalTerms;
+import dev.forkline.runbook.model.ApprovalTerms;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.forkline.core.state;
 
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import org.jspecify.annotations.Nullable;
 
 /** One pool of workers. Each namespace names its own. */

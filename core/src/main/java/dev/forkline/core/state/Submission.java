@@ -3,7 +3,7 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.forkline.core.state;
 
-import dev.forkline.runbook.Undo;
+import dev.forkline.runbook.model.Undo;
 
 /**
  * Names a write for all its attempts.

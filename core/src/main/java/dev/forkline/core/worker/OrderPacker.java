@@ -3,7 +3,7 @@ package dev.forkline.core.worker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

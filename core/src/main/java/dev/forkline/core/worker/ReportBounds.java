@@ -4,8 +4,8 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.call.ReplyReader;
 import dev.forkline.runbook.json.Masks;
-import dev.forkline.runbook.tool.ReplyReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

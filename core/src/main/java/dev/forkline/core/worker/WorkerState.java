@@ -6,7 +6,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

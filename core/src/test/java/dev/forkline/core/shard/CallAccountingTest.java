@@ -10,7 +10,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.state.Status;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import org.junit.jupiter.api.Test;
 
 /** What a leader owes the gate, the workers and the planner for each read. */

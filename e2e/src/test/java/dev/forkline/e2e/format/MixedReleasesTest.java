@@ -17,7 +17,7 @@ import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.e2e.rig.Node;
 import dev.forkline.e2e.rig.Workflow;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.NewerSyntax;
+import dev.forkline.runbook.lint.NewerSyntax;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

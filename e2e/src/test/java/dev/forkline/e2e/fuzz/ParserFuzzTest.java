@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +69,7 @@ class ParserFuzzTest {
   }
 
   private static void evaluate(Runbook runbook, Json input, Json output) {
-    Scope onViews = Scope.start(runbook, "w", 0, input);
+    Scope onViews = runbook.firstScope("w", 0, input);
     Scope onWholes = onViews;
     for (Step step : runbook.steps()) {
       assertThat(step.evaluate(onViews)).isEqualTo(step.evaluate(onWholes));

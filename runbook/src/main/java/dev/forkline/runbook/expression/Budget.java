@@ -51,7 +51,7 @@ public final class Budget {
   }
 
   /** For work that asks {@link #isSpent} by itself. */
-  void spendQuietly(long cost) {
+  public void spendQuietly(long cost) {
     left -= cost;
     if (ration != null) {
       ration.spend(cost);
@@ -106,7 +106,7 @@ public final class Budget {
   }
 
   /** Notes a value that an expression reads. */
-  JsonNode read(JsonNode value) {
+  public JsonNode read(JsonNode value) {
     if (ration != null) {
       ration.spendOn(value);
     }

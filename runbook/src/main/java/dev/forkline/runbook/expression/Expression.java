@@ -165,7 +165,7 @@ public final class Expression {
     return known;
   }
 
-  RoundLists lists() {
+  public RoundLists lists() {
     return lists;
   }
 
@@ -347,7 +347,7 @@ public final class Expression {
     }
   }
 
-  static Object operand(AccessPath access, JsonNode end) {
+  public static Object operand(AccessPath access, JsonNode end) {
     if (access.purpose() == AccessPath.Purpose.PRESENCE) {
       return !end.isMissingNode();
     }
@@ -399,7 +399,7 @@ public final class Expression {
     return "`" + shorten(source) + "`";
   }
 
-  static String shorten(String text) {
+  public static String shorten(String text) {
     String line = text.replaceAll("\\s+", " ");
     return line.length() <= MAX_QUOTED_CHARS ? line : line.substring(0, MAX_QUOTED_CHARS) + "...";
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the ends of paths. It also cannot reach anything that is not listed here, so a form that this
  * class does not know can make a view larger, but never wrong.
  */
-final class Hoisting {
+public final class Hoisting {
   private static final String SLOT_PREFIX = "@";
 
   /** No runbook can read it. */
@@ -48,7 +48,7 @@ final class Hoisting {
     this(checked, RoundLists.NONE);
   }
 
-  Hoisting(CelAbstractSyntaxTree checked, RoundLists lists) {
+  public Hoisting(CelAbstractSyntaxTree checked, RoundLists lists) {
     this(checked, lists, null);
   }
 
@@ -72,7 +72,7 @@ final class Hoisting {
   }
 
   /** By slot. */
-  List<AccessPath> accesses() {
+  public List<AccessPath> accesses() {
     return List.copyOf(accesses);
   }
 
@@ -81,7 +81,7 @@ final class Hoisting {
     return places.get(node);
   }
 
-  CelAbstractSyntaxTree rewritten() {
+  public CelAbstractSyntaxTree rewritten() {
     return rewritten;
   }
 
@@ -93,7 +93,7 @@ final class Hoisting {
   }
 
   /** The slot that a name stands for, or -1. */
-  static int slot(String name) {
+  public static int slot(String name) {
     // The library names a loop's result "@result".
     boolean isSlot = name.startsWith(SLOT_PREFIX) && Character.isDigit(name.charAt(1));
     return isSlot ? Integer.parseInt(name, 1, name.length(), 10) : -1;

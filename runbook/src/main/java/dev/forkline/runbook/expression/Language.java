@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Forkline's dialect of CEL: its options, libraries and variables. Set up on first use. */
-final class Language {
+public final class Language {
   static final int MAX_REGEX_INSTRUCTIONS = 2_000;
 
   private static final CelOptions OPTIONS =
@@ -100,7 +100,7 @@ final class Language {
         CelExtensions.regex(CelRegexExtensions.Function.EXTRACT));
   }
 
-  static CelAbstractSyntaxTree check(String source) {
+  public static CelAbstractSyntaxTree check(String source) {
     try {
       CelAbstractSyntaxTree parsed = COMPILER.parse(source).getAst();
       CelValidationResult checked = CHECKERS.forCallsOf(parsed).check(parsed);

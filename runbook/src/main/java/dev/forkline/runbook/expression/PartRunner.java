@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Runs single nodes of an expression, with the code and at the cost that the whole would. */
-final class PartRunner {
+public final class PartRunner {
   private static final String OPERAND = "@operand";
 
   private final CelAbstractSyntaxTree linked;
@@ -28,24 +28,24 @@ final class PartRunner {
   private final Map<Long, CelRuntime.Program> wholes = new HashMap<>();
   private final Map<Long, CelRuntime.Program> calls = new HashMap<>();
 
-  PartRunner(Hoisting hoisting, Dialect dialect, Budget budget) {
+  public PartRunner(Hoisting hoisting, Dialect dialect, Budget budget) {
     linked = Linker.link(hoisting, dialect);
     tariff = new WorkCosts(hoisting.rewritten());
     this.dialect = dialect;
     this.budget = budget;
   }
 
-  static List<CelExpr> operandsOf(CelExpr.CelCall call) {
+  public static List<CelExpr> operandsOf(CelExpr.CelCall call) {
     return Stream.concat(call.target().stream(), call.args().stream()).toList();
   }
 
   /** The node with all that is below it. */
-  Object run(CelExpr node, CelVariableResolver names) {
+  public Object run(CelExpr node, CelVariableResolver names) {
     return trace(wholes.computeIfAbsent(node.id(), this::planWhole), names);
   }
 
   /** The node's function alone. */
-  Object call(CelExpr node, List<Object> operands) {
+  public Object call(CelExpr node, List<Object> operands) {
     return trace(
         calls.computeIfAbsent(node.id(), this::planCall),
         name -> Optional.of(operands.get(Integer.parseInt(name.substring(OPERAND.length())))));

@@ -49,7 +49,7 @@ public final class Regexes {
   /**
    * Throws an {@link ExpressionException} if compiling it could overflow the stack or never end.
    */
-  static void check(String regex) {
+  public static void check(String regex) {
     if (regex.length() > Limits.MAX_REGEX_CHARS) {
       throw new ExpressionException(
           "its regular expression is too long: the limit is "
@@ -88,7 +88,7 @@ public final class Regexes {
    * At least the size of a regular expression's program. The library checks that size only once it
    * has built the program, and nested repetitions fill the heap before then.
    */
-  static long instructions(String regex) {
+  public static long instructions(String regex) {
     double ofGroups = 1;
     double ofSingles = 1;
     for (Matcher repetition = REPETITION.matcher(regex); repetition.find(); ) {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** The kinds of value by which CEL's functions choose what to do. */
-enum ValueKind {
+public enum ValueKind {
   NUMBER,
   TEXT,
   TRUTH,
@@ -24,7 +24,7 @@ enum ValueKind {
   OPTIONAL;
 
   /** Values on which no operator fails, if it takes this kind at all. */
-  List<Object> samples() {
+  public List<Object> samples() {
     return switch (this) {
       case NUMBER -> List.of(1L, 1.0, UnsignedLong.ONE);
       case TEXT -> List.of("a");
@@ -39,7 +39,7 @@ enum ValueKind {
     };
   }
 
-  boolean includes(Object value) {
+  public boolean includes(Object value) {
     return switch (this) {
       case NUMBER -> Numbers.isNumber(value);
       case LIST -> value instanceof Collection;

@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.RandomAccess;
 
 /** Converts between JSON and CEL's values, losing no integer's digits. */
-final class Values {
+public final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final int MAX_UNPACKED_VALUES = 64;
 
@@ -51,7 +51,7 @@ final class Values {
   private Values() {}
 
   /** A list or an object becomes a view, since a copy would take several times its heap. */
-  static Object toCel(JsonNode node) {
+  public static Object toCel(JsonNode node) {
     return switch (node.getNodeType()) {
       case OBJECT -> new SortedMembers(node);
       case ARRAY -> new Items(node);
@@ -93,7 +93,7 @@ final class Values {
     return toJson(value, Dialect.ORIGINAL);
   }
 
-  static JsonNode toJson(Object value, Dialect dialect) {
+  public static JsonNode toJson(Object value, Dialect dialect) {
     return valuesLeft(value, MAX_UNPACKED_VALUES) >= 0
         ? toJson(value, dialect, TreeMaker.PLAIN)
         : TreePacker.detached(TreePacker.make(maker -> toJson(value, dialect, maker)));

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each intermediate value is charged by its size, and a function that can cost the product of
  * its operands is charged before it runs.
  */
-final class WorkCosts {
+public final class WorkCosts {
   /** What one element costs, beside one for each character. */
-  static final int ELEMENT = 16;
+  public static final int ELEMENT = 16;
 
   private static final Set<String> REGEXES = Set.of("matches", "regex.extract", "regex.extractAll");
   private static final Set<String> PRODUCTS =

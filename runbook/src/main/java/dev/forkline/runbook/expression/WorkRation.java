@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkRation {
   /** An error, since CEL would swallow an exception and go on with its loop. */
-  static final class RanOut extends Error {
+  public static final class RanOut extends Error {
     private static final long serialVersionUID = 1;
 
     private RanOut() {

@@ -1,9 +1,9 @@
 package dev.forkline.runbook.file;
 
-import dev.forkline.runbook.Field;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Names;
+import dev.forkline.runbook.document.Field;
+import dev.forkline.runbook.document.Mistake;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

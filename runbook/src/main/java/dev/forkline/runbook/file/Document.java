@@ -27,7 +27,7 @@ public record Document(Kind kind, String name, Json source, Json written, String
       return word() + "s";
     }
 
-    /** Whether it is a {@link dev.forkline.runbook.Trigger}. */
+    /** Whether it is a {@link dev.forkline.runbook.route.Trigger}. */
     public boolean isTrigger() {
       return this != TOOL && this != RUNBOOK;
     }

@@ -5,24 +5,24 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.forkline.runbook.BareExpressions;
-import dev.forkline.runbook.Field;
-import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.Mistake;
-import dev.forkline.runbook.PoolSecrets;
-import dev.forkline.runbook.Route;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Settle;
-import dev.forkline.runbook.StaleTime;
-import dev.forkline.runbook.StrayInputs;
-import dev.forkline.runbook.SuspectExpressions;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
-import dev.forkline.runbook.Trigger;
-import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.arguments.UnusedArgs;
+import dev.forkline.runbook.document.Field;
+import dev.forkline.runbook.document.Includes;
+import dev.forkline.runbook.document.Mistake;
+import dev.forkline.runbook.lint.BareExpressions;
+import dev.forkline.runbook.lint.PoolSecrets;
+import dev.forkline.runbook.lint.SettleMisfits;
+import dev.forkline.runbook.lint.StaleTime;
+import dev.forkline.runbook.lint.StrayInputs;
+import dev.forkline.runbook.lint.SuspectExpressions;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.route.Route;
+import dev.forkline.runbook.route.Trigger;
+import dev.forkline.runbook.tool.KnownTools;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -410,7 +410,7 @@ public final class Documents {
     for (Document document : List.copyOf(documents)) {
       UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
       if (draft != null && document.kind() == Document.Kind.TOOL) {
-        for (Mistake mistake : Settle.misfits(document.source(), catalog, tools)) {
+        for (Mistake mistake : SettleMisfits.in(document.source(), catalog, tools)) {
           problems.add(draft.problem(mistake));
           documents.remove(document);
         }

@@ -1,10 +1,10 @@
 package dev.forkline.runbook.file;
 
-import dev.forkline.runbook.Field;
-import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
+import dev.forkline.runbook.document.Field;
+import dev.forkline.runbook.document.Includes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.forkline.runbook.file;
 
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.forkline.runbook.file;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.document.Includes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,6 @@
 /**
- * What goes to a tool and what its reply means, as pure functions for the worker to call.
- *
- * <p>No argument can change a request's host, leave its path or add a header, and no secret's value
- * appears in an error.
+ * A tool's definition: its effect, endpoint, credentials and limits. It knows nothing of runbooks,
+ * and makes no request.
  */
 @NullMarked
 package dev.forkline.runbook.tool;

@@ -7,9 +7,9 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.forkline.runbook.Fixtures;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -51,7 +51,8 @@ public final class EvaluationBenchmark {
                 + "'}");
     List<Step> steps = runbook.steps();
     Scope scope =
-        Scope.start(runbook, "w", 0, Fixtures.json("{'service':'checkout'}"))
+        runbook
+            .firstScope("w", 0, Fixtures.json("{'service':'checkout'}"))
             .with(0, steps.getFirst().view(output));
 
     time("Json.parse of " + output.size() + " bytes", () -> Json.parse(output.bytes()));

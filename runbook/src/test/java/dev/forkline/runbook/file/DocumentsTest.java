@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.runbook.Fixtures;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -7,8 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.model.Runbook;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class YamlTest {
   private static Json output(String yaml) {
     Runbook runbook = runbook("steps: [{id: a, wait: 1s}]\noutput: " + yaml);
-    return Objects.requireNonNull(runbook.output(Scope.start(runbook, "w", 0, json("{}"))).value());
+    return Objects.requireNonNull(runbook.output(runbook.firstScope("w", 0, json("{}"))).value());
   }
 
   @ParameterizedTest

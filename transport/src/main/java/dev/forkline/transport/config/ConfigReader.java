@@ -1,12 +1,12 @@
 package dev.forkline.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Durations;
-import dev.forkline.runbook.HostPattern;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.HostPattern;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.WorkerToken;

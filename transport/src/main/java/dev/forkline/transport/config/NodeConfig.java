@@ -1,6 +1,6 @@
 package dev.forkline.transport.config;
 
-import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.tool.HostPattern;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.certs.TlsFiles;

@@ -1,7 +1,7 @@
 package dev.forkline.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.tool.Destination;
 import dev.forkline.transport.Address;
 import java.net.URI;
 import java.net.URISyntaxException;

@@ -1,6 +1,6 @@
 package dev.forkline.transport.config;
 
-import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.tool.HostPattern;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.forkline.worker.auth;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.runbook.ToolCredentials;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.ToolCredentials;
 import dev.forkline.worker.auth.Grant.AccessToken;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;

@@ -3,9 +3,9 @@ package dev.forkline.worker.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.ToolCredentials;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.ToolCredentials;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
 import java.net.URI;

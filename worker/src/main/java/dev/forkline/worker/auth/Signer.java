@@ -1,6 +1,6 @@
 package dev.forkline.worker.auth;
 
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
 import dev.forkline.worker.http.RequestEnding;
 
 /** Puts one call's credentials on each of its requests. */

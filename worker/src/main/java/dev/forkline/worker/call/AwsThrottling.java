@@ -2,9 +2,9 @@ package dev.forkline.worker.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolCredentials;
-import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.call.ToolReply;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolCredentials;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,10 +1,10 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.tool.MediaType;
-import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.MediaType;
+import dev.forkline.runbook.call.RequestException;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.worker.secret.Keyring;
 import java.nio.charset.Charset;
 import java.util.stream.IntStream;

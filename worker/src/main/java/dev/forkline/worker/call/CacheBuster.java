@@ -1,8 +1,8 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.tool.ToolReply;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolReply;
+import dev.forkline.runbook.call.ToolRequest;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 

@@ -1,7 +1,7 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import java.util.function.LongConsumer;

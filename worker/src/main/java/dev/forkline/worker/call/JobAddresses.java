@@ -3,12 +3,12 @@ package dev.forkline.worker.call;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.call.RequestBuilder;
+import dev.forkline.runbook.call.RequestException;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.tool.RequestBuilder;
-import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.Job;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.regex.Pattern;

@@ -2,8 +2,8 @@ package dev.forkline.worker.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.WorkRation;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.http.ToolTls;
 import dev.forkline.worker.secret.Keyring;

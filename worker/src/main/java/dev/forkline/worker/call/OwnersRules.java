@@ -1,9 +1,9 @@
 package dev.forkline.worker.call;
 
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.PoolSecrets;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.lint.PoolSecrets;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.transport.config.CommandConfig;
 import dev.forkline.transport.config.PoolConfig;
 import org.jspecify.annotations.Nullable;

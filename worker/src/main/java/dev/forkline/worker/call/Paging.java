@@ -3,10 +3,10 @@ package dev.forkline.worker.call;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.call.ToolReply;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.tool.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** Says what follows each page of one attempt at a read. It sends nothing itself. */

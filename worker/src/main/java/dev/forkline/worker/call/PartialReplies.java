@@ -1,8 +1,8 @@
 package dev.forkline.worker.call;
 
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.tool.MediaType;
-import dev.forkline.runbook.tool.Payload;
+import dev.forkline.runbook.call.MediaType;
+import dev.forkline.runbook.call.Payload;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
 import java.util.Locale;

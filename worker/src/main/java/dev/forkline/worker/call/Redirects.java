@@ -2,9 +2,9 @@ package dev.forkline.worker.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.tool.Links;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.Links;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.Destination;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;

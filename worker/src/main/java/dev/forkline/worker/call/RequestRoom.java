@@ -1,7 +1,7 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.core.room.ByteBudget;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
 import dev.forkline.worker.http.ReplyRoom;
 import org.jspecify.annotations.Nullable;
 

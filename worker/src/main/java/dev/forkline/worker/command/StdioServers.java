@@ -2,7 +2,7 @@ package dev.forkline.worker.command;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.ReplyReader;
+import dev.forkline.runbook.call.ReplyReader;
 import dev.forkline.transport.config.CommandConfig;
 import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;

@@ -1,8 +1,8 @@
 package dev.forkline.worker.http;
 
-import dev.forkline.runbook.tool.MediaType;
-import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.ReplyReader;
+import dev.forkline.runbook.call.MediaType;
+import dev.forkline.runbook.call.Payload;
+import dev.forkline.runbook.call.ReplyReader;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.forkline.worker.http;
 
-import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.tool.HostPattern;
 import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.net.InetAddress;

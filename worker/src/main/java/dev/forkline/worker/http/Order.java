@@ -2,7 +2,7 @@ package dev.forkline.worker.http;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
 import org.jspecify.annotations.Nullable;
 
 /**

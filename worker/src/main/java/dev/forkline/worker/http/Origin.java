@@ -1,6 +1,6 @@
 package dev.forkline.worker.http;
 
-import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.tool.Destination;
 import dev.forkline.transport.Address;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;

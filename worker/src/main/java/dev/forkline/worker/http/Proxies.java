@@ -2,8 +2,8 @@ package dev.forkline.worker.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.tool.Destination;
+import dev.forkline.runbook.tool.HostPattern;
 import dev.forkline.transport.Address;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.forkline.worker.http;
 
-import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.call.ToolReply;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.worker.WorkerState;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

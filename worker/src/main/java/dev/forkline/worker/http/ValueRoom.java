@@ -2,9 +2,9 @@ package dev.forkline.worker.http;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.call.ReplyReader;
 import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.Usage;
-import dev.forkline.runbook.tool.ReplyReader;
 import java.util.concurrent.Semaphore;
 
 /**

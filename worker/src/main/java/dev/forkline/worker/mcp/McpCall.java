@@ -2,8 +2,8 @@ package dev.forkline.worker.mcp;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.call.ReplyReader;
 import dev.forkline.runbook.json.Usage;
-import dev.forkline.runbook.tool.ReplyReader;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.CallThreads;
 import dev.forkline.worker.call.Verdicts;

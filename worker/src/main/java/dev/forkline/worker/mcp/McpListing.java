@@ -1,8 +1,8 @@
 package dev.forkline.worker.mcp;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.call.ToolRequest;
+import dev.forkline.runbook.tool.Destination;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;

@@ -1,11 +1,11 @@
 package dev.forkline.worker.mcp;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.call.Payload;
+import dev.forkline.runbook.call.ToolReply;
 import dev.forkline.runbook.json.HalfPairs;
-import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.tool.Endpoint;
 import dev.forkline.worker.call.Verdicts;
 import io.modelcontextprotocol.modern.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.runbook.call.MediaType;
 import dev.forkline.worker.call.CallThreads;
 import dev.forkline.worker.http.BodySink;
 import dev.forkline.worker.http.Codings;

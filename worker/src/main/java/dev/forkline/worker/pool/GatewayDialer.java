@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.tool.Destination;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.AddressTurns;
 import dev.forkline.transport.Link;

@@ -4,11 +4,11 @@ import static dev.forkline.runbook.json.Masks.MIN_SECRET_CHARS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.call.ToolRequest;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Masks;
-import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.runbook.tool.Endpoint;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;

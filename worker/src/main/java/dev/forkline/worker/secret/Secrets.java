@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.forkline.runbook.call.Payload;
 import dev.forkline.runbook.expression.WorkRation;
-import dev.forkline.runbook.tool.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;

@@ -3,9 +3,9 @@ package dev.forkline.worker.call;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.HostPattern;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.HostPattern;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.transport.config.PoolConfig;
 import java.util.List;
 import java.util.Map;

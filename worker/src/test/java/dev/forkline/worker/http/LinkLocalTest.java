@@ -3,7 +3,7 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.tool.HostPattern;
 import dev.forkline.transport.Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package dev.forkline.core.guard.servers;
 
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 
 /** What a call stands to lose at a server that guesses have filled. */
 public enum LossAtStake {

@@ -15,7 +15,7 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

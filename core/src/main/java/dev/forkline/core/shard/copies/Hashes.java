@@ -3,7 +3,7 @@ package dev.forkline.core.shard.copies;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.term.RequestDigest;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Objects;
 import java.util.regex.Pattern;
 

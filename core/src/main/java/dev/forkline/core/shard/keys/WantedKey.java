@@ -7,10 +7,10 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.state.KeyId;
-import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.KeyBasis;
-import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.key.KeyBasis;
+import dev.forkline.runbook.model.Invocation;
+import dev.forkline.runbook.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,7 +9,7 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.PoolId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

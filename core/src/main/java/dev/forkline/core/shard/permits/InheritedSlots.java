@@ -9,7 +9,7 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

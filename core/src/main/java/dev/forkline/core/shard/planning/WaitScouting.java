@@ -4,7 +4,7 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
-import dev.forkline.runbook.Ordering;
+import dev.forkline.runbook.model.Ordering;
 
 /** Says when a workflow that rests needs its planner back, to send scouts. */
 public final class WaitScouting {

@@ -10,13 +10,13 @@ import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.scope.Scope;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -154,7 +154,7 @@ public final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, origin.id(), origin.at(), input).linkedUnder(pages).in(dialect);
+    return runbook.firstScope(origin.id(), origin.at(), input).linkedUnder(pages).in(dialect);
   }
 
   /** What a workflow's steps see as {@code workflow}: the same in every resume of it. */
@@ -167,7 +167,8 @@ public final class ConfirmedValues {
   /** A notice names the workflow that a person must look at, even if that is a resume. */
   Scope scopeOfNotices() {
     Scope steps = scope();
-    return Scope.start(runbook, stored.key().id(), origin.at(), steps.input())
+    return runbook
+        .firstScope(stored.key().id(), origin.at(), steps.input())
         .linkedUnder(pages)
         .in(dialect)
         .withFirst(length, step -> requireNonNull(steps.view(step)));

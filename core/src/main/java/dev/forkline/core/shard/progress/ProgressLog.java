@@ -23,7 +23,7 @@ import dev.forkline.core.state.TurnState;
 import dev.forkline.core.state.Undoing;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

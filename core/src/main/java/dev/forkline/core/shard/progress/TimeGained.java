@@ -1,9 +1,9 @@
 package dev.forkline.core.shard.progress;
 
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Ordering;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Ordering;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -7,7 +7,7 @@ import dev.forkline.core.shard.term.RequestDigest;
 import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.RequestPause.Origin;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

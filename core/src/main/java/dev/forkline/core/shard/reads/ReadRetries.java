@@ -11,7 +11,7 @@ import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
-import dev.forkline.runbook.CallLimits;
+import dev.forkline.runbook.tool.CallLimits;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package dev.forkline.core.shard.reads;
 
 import dev.forkline.core.protocol.Version;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Whoever a set of {@link WorkflowReads} works for. */

@@ -8,7 +8,7 @@ import dev.forkline.core.sharing.Requirement;
 import dev.forkline.core.sharing.SharedCall;
 import dev.forkline.core.sharing.SharedQuery;
 import dev.forkline.core.sharing.SharedReads;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,7 @@ import dev.forkline.core.shard.copies.CopyInquiry;
 import dev.forkline.core.shard.copies.CopyInquiry.Verdict;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
-import dev.forkline.runbook.CallLimits;
+import dev.forkline.runbook.tool.CallLimits;
 import org.jspecify.annotations.Nullable;
 
 /**

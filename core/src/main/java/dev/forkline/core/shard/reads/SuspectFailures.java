@@ -6,7 +6,7 @@ import dev.forkline.core.shard.copies.CopyInquiry.Verdict;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.RequestPause.Origin;
-import dev.forkline.runbook.CallLimits;
+import dev.forkline.runbook.tool.CallLimits;
 import org.jspecify.annotations.Nullable;
 
 /**

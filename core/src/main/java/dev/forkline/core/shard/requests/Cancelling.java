@@ -11,7 +11,7 @@ import dev.forkline.core.state.Act;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

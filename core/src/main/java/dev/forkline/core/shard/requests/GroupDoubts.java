@@ -16,7 +16,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

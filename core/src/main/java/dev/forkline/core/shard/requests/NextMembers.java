@@ -11,7 +11,7 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -12,7 +12,7 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

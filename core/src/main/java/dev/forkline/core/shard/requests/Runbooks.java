@@ -6,7 +6,7 @@ import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -16,8 +16,8 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Runbook;
+import dev.forkline.runbook.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /**

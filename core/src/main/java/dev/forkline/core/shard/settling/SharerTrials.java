@@ -11,7 +11,7 @@ import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.resolve.OutputCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

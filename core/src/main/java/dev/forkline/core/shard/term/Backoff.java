@@ -2,7 +2,7 @@ package dev.forkline.core.shard.term;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 
 /** How long to pause before a retry. */
 public final class Backoff {

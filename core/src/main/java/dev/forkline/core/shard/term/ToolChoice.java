@@ -6,10 +6,10 @@ import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.KeyOrder;
-import dev.forkline.runbook.RequestShape;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.document.KeyOrder;
+import dev.forkline.runbook.tool.RequestShape;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -6,9 +6,9 @@ import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.state.Deciders;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Runbook;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -6,10 +6,10 @@ import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.shard.term.ArgsPortions;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Submission;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**

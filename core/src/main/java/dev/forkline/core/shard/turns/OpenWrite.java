@@ -7,9 +7,9 @@ import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.resolve.OutputCheck;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Phase;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.model.Demand;
 
 /** A {@code signal} step. Its signal is in the workflow's progress, however early it came. */
 final class SignalTurn implements Turn {

@@ -4,9 +4,9 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.ItemRows;
+import dev.forkline.runbook.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -23,10 +23,10 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteAttempt;
 import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Invocation;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

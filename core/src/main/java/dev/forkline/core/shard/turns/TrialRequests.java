@@ -1,12 +1,12 @@
 package dev.forkline.core.shard.turns;
 
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.OutputCheck;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.call.RequestBuilder;
+import dev.forkline.runbook.call.RequestException;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.tool.RequestBuilder;
-import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.resolve.OutputCheck;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -5,9 +5,9 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

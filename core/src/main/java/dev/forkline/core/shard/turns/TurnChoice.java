@@ -7,9 +7,9 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Phase;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Demand;
+import dev.forkline.runbook.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the kind of {@link Turn} for a workflow's next step. Nothing else names the kinds. */

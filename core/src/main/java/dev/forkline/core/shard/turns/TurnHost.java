@@ -6,7 +6,7 @@ import dev.forkline.core.shard.reads.WorkflowReads;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.model.Demand;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Turn} may ask of its workflow. It cannot confirm a step, or end the workflow. */

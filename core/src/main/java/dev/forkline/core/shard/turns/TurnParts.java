@@ -4,9 +4,9 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.shard.writes.Writes;
-import dev.forkline.runbook.OutputCheck;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.resolve.OutputCheck;
+import dev.forkline.runbook.scope.Scope;
 import java.util.stream.Collectors;
 
 /** What the turns of one workflow's writes use. */
@@ -15,7 +15,9 @@ record TurnParts(Context context, TurnHost host, Writes writes, ShardMail mail) 
     Prefix prefix = host.prefix();
     var tools =
         prefix.runbook().tools().stream().collect(Collectors.toMap(name -> name, prefix::tool));
-    var check = OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
+    var check =
+        OutputCheck.of(
+            prefix.runbook(), step, scope, place, new TrialRequests(tools, prefix.dialect()));
     return host.progress().wasCancelled() ? check.afterCancel(host.progress().asksUndo()) : check;
   }
 }

@@ -1,8 +1,8 @@
 package dev.forkline.core.shard.turns;
 
 import dev.forkline.core.state.Phase;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.model.Demand;
 
 /** A {@code wait} step. Its end is logged, so a new leader does not start it over. */
 final class WaitTurn implements Turn {

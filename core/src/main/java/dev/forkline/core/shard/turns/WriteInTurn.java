@@ -1,6 +1,6 @@
 package dev.forkline.core.shard.turns;
 
-import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.resolve.OutputCheck;
 import org.jspecify.annotations.Nullable;
 
 /** What a client is told of a write that a turn waits for, and what judges a word on it. */

@@ -5,8 +5,8 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.model.Step;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import dev.forkline.core.state.LockStanding;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.RunbookLock;
+import dev.forkline.runbook.model.RunbookLock;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

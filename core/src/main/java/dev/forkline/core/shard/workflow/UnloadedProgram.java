@@ -5,7 +5,7 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.Submission;
-import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.model.Runbook;
 
 /** What can be read of a workflow that cannot be loaded, with nothing compiled. */
 record UnloadedProgram(

@@ -8,9 +8,9 @@ import dev.forkline.core.shard.term.RequestDigest;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Settle;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.Settle;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolEffect;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,7 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

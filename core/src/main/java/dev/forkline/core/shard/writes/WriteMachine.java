@@ -24,7 +24,7 @@ import dev.forkline.core.state.WriteAttempt.Witness;
 import dev.forkline.core.state.WriteAttempts;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;

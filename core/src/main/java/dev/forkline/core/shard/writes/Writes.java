@@ -22,7 +22,7 @@ import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -9,7 +9,7 @@ import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.oracle.Oracle;
 import dev.forkline.sim.script.Front;
 import dev.forkline.sim.script.Script;

@@ -8,7 +8,7 @@ import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;

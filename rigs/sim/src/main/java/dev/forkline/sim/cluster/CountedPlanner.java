@@ -8,7 +8,7 @@ import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.model.Step;
 import java.util.ArrayList;
 import java.util.List;
 

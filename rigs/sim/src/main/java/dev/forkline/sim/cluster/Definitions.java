@@ -2,7 +2,7 @@ package dev.forkline.sim.cluster;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

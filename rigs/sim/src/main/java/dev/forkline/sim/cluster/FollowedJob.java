@@ -7,7 +7,7 @@ import dev.forkline.core.job.JobMachine;
 import dev.forkline.core.job.JobNews;
 import dev.forkline.core.job.JobRequest;
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Job;
+import dev.forkline.runbook.tool.Job;
 import dev.forkline.sim.oracle.Exchange;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;

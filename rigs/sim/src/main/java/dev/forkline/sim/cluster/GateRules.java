@@ -8,8 +8,8 @@ import dev.forkline.core.guard.CallGate.Target;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.guard.ToolStatistics;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolAddress;
+import dev.forkline.runbook.tool.Tool;
+import dev.forkline.runbook.tool.ToolAddress;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;

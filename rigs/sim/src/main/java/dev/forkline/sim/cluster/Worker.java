@@ -14,7 +14,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.WorkerEffect;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.oracle.Exchange;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;

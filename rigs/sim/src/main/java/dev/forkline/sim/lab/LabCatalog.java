@@ -5,7 +5,7 @@ import dev.forkline.bench.workload.Workload;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.world.Agenda;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,7 +6,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.script.ScriptStep;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

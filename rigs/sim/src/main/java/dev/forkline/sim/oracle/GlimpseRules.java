@@ -3,7 +3,7 @@ package dev.forkline.sim.oracle;
 import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.state.Glimpse;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;

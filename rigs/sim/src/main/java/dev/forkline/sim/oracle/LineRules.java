@@ -8,7 +8,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashSet;

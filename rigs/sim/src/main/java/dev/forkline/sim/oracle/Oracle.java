@@ -19,7 +19,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;

@@ -9,7 +9,7 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;

@@ -6,7 +6,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;

@@ -8,7 +8,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.ToolEffect;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Violation;

@@ -4,8 +4,8 @@ import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Settle;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Settle;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;

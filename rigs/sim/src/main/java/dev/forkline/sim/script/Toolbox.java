@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Tool;
 import dev.forkline.sim.world.Dice;
 import java.util.List;
 
