@@ -299,6 +299,6 @@ So the next real attempt passed for one that had been called not applied, and it
 
 | Test | Was | Is |
 | --- | --- | --- |
-| `ItineraryTest` | A stranded worker dials all 24 within 8 s. | It has 14 then, and all within 33 s. |
-| `WorkerSubsetTest` | All 32 workers are down to three links. | Exactly so for 30. The first two had dialled every coordinator, and [keep their links longer](link-storms.md); `ItineraryTest` shows such links end. |
+| `LinkPlanTest` | A stranded worker dials all 24 within 8 s. | It has 14 then, and all within 33 s. |
+| `WorkerSubsetTest` | All 32 workers are down to three links. | Exactly so for 30. The first two had dialled every coordinator, and [keep their links longer](link-storms.md); `LinkPlanTest` shows such links end. |
 | `DiagnosisTest` | A wait of 70 ms for a core is starvation with no delay of real work. | It needs that delay, or a longer wait. Both are asserted. |

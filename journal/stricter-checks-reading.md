@@ -18,7 +18,7 @@ It asked of each changed test or rule whether it is as strict as before, and as 
 | The planted `fail-on-an-early-error` | The same bug, on the changed line |
 | `Drill`, `GuessingTest`, `GrowthTest`, `SwampedServerTest`, `SmallServerTest`, `CostlyRepliesTest`, `SideBySideTest`, `ThrottledByGuessesTest`, `ConflictTest`, `ExpressionsTest` | Stricter |
 | `CommitRuleTest`, `CallAccountingTest`, `TextPiecesTest`, `PoolsTest`'s resend | They follow a fix, and are as exact. |
-| The marked tests of NR2 and SI1 | Replaced, in `HungTokenServerTest` and `KeeperTest` |
+| The marked tests of NR2 and SI1 | Replaced, in `HungTokenServerTest` and `PipeKeeperTest` |
 | `GrowthFactsTest`, FD2 | **It checks less.** See 6. |
 | `WebhookTest`, `SlowAnswersTest`, `CopyRoomTest`, `PiecesTest`, `FailingPlannerTest` | The same checks |
 

@@ -9,7 +9,7 @@ It cost time, and no right answer. **Four causes are mended, and a floor remains
 | --- | --- | --- |
 | A round of votes timed out before its answers came, and threw them away. A candidate also took no entries until its round had ended. | `VoteRound` waits 2 s longer while nobody has refused, and ends with the candidacy. | `SlowAnswersTest#aCandidateStandsOnTheAnswerToItsFirstPreVote` |
 | A leader stepped down after 0.75 s, with its followers' answers on their way. | It waits while their calls are open and their nodes are heard. | `SlowAnswersTest#anHeirLeadsAfterItsFirstCallForVotes` |
-| Nothing kept two followers from standing at once. | `Rivalry`: one gives way for 1.5 s, once a term. | `RivalryTest` |
+| Nothing kept two followers from standing at once. | `Rivalry`: one gives way for 1.5 s, once a term. | `SplitVoteGuardTest` |
 | A heartbeat followed each slow answer at once, so the next entry waited for it. | The sender pauses for 83 ms after entries. | Only the timed test below |
 
 - **Result.** That failover took 4.7 to 5.2 s in six runs. Beside a fault run and CI, 16 runs of `RandomFaultsTest` passed. Of the old build's 16 at the same time, two gave up on a hand-over, in terms 17 and 19.

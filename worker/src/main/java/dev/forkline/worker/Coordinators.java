@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.worker.Downlink;
-import dev.forkline.core.worker.Itinerary;
+import dev.forkline.core.worker.LinkPlan;
 import dev.forkline.core.worker.ShardSet;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Address;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's links: at first to the coordinators in its config, then to those that they name. In a
- * large cluster, its {@link Itinerary} chooses among them.
+ * large cluster, its {@link LinkPlan} chooses among them.
  */
 final class Coordinators {
   private static final long LOST_MILLIS = 5_000;
@@ -31,7 +31,7 @@ final class Coordinators {
   private final Network network;
   private final Link.Handler handler;
   private final List<Address> seeds;
-  private final Supplier<Itinerary> itineraries;
+  private final Supplier<LinkPlan> itineraries;
   private final Set<Address> named = new HashSet<>();
   private final Map<Address, Dialer> dialers = new HashMap<>();
   private final Map<String, Link> links = new HashMap<>();
@@ -40,7 +40,7 @@ final class Coordinators {
   /** The ids of those to choose among; empty if all are to be dialled. */
   private Map<Address, List<String>> berths = Map.of();
 
-  private Itinerary itinerary;
+  private LinkPlan linkPlan;
   private boolean dialsAll;
   private long revision = Long.MIN_VALUE;
   private long linkedAt;
@@ -48,12 +48,12 @@ final class Coordinators {
   private @Nullable String cluster;
 
   Coordinators(
-      Network network, List<Address> seeds, Link.Handler handler, Supplier<Itinerary> itineraries) {
+      Network network, List<Address> seeds, Link.Handler handler, Supplier<LinkPlan> itineraries) {
     this.network = network;
     this.seeds = seeds;
     this.handler = handler;
     this.itineraries = itineraries;
-    itinerary = itineraries.get();
+    linkPlan = itineraries.get();
   }
 
   void opened(Link link) {
@@ -86,7 +86,7 @@ final class Coordinators {
     boolean changed = before != null && !before.equals(cluster);
     if (changed) {
       revision = Long.MIN_VALUE;
-      itinerary = itineraries.get();
+      linkPlan = itineraries.get();
     }
     return changed;
   }
@@ -99,7 +99,7 @@ final class Coordinators {
       revision = list.revision();
       named.retainAll(addresses);
       if (berths.isEmpty()) {
-        links.keySet().forEach(itinerary::visit); // Any of them may have given it calls.
+        links.keySet().forEach(linkPlan::visit); // Any of them may have given it calls.
       }
       List<Downlink.Berth> choice = list.berths() == null ? List.of() : list.berths();
       berths =
@@ -108,13 +108,13 @@ final class Coordinators {
                   Collectors.groupingBy(
                       it -> Address.parse(it.address()),
                       Collectors.mapping(Downlink.Berth::id, Collectors.toList())));
-      itinerary.chooseAmong(choice);
+      linkPlan.chooseAmong(choice);
     }
     relink();
   }
 
   void follow(String coordinator, Downlink.Directions directions) {
-    itinerary.heard(coordinator, directions);
+    linkPlan.heard(coordinator, directions);
     relink();
   }
 
@@ -125,7 +125,7 @@ final class Coordinators {
 
   /** Goes back to the seeds when every link is lost: the list may be out of date. */
   void timePassed(long now) {
-    itinerary.beat();
+    linkPlan.beat();
     if (!links.isEmpty()) {
       linkedAt = now;
     } else if (dialers.isEmpty() || now - linkedAt > LOST_MILLIS) {
@@ -172,21 +172,19 @@ final class Coordinators {
   private boolean isWanted(Address address) {
     List<String> ids = berths.get(address);
     return named.contains(address)
-        && (ids == null || dialsAll || !Collections.disjoint(itinerary.wanted(), ids));
+        && (ids == null || dialsAll || !Collections.disjoint(linkPlan.wanted(), ids));
   }
 
   /** Even one whose handshake has not ended, or a slow coordinator's work on it would be wasted. */
   private boolean isKept(Address address) {
     return requireNonNull(dialers.get(address)).isConnected()
-        && berths.getOrDefault(address, List.of()).stream().anyMatch(itinerary::keeps);
+        && berths.getOrDefault(address, List.of()).stream().anyMatch(linkPlan::keeps);
   }
 
   private void tellTies(Link link) {
     if (link.format() >= Formats.SIXTH && (!berths.isEmpty() || told.containsKey(link))) {
       var ties =
-          berths.isEmpty()
-              ? new Uplink.Ties(true, ShardSet.NONE)
-              : itinerary.ties(link.peer().id());
+          berths.isEmpty() ? new Uplink.Ties(true, ShardSet.NONE) : linkPlan.ties(link.peer().id());
       if (!ties.equals(told.put(link, ties))) {
         link.send(link.encode(ties));
       }

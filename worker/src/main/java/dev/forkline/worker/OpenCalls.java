@@ -13,7 +13,7 @@ import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
-import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.call.ToolCaller;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import io.netty.channel.EventLoop;
@@ -54,7 +54,7 @@ final class OpenCalls {
 
   private record Shipment(Link link, CallId call) {}
 
-  private final Caller caller;
+  private final ToolCaller caller;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Stalls stalls;
@@ -71,7 +71,7 @@ final class OpenCalls {
   private final Map<CallId, ByteBudget.Reservation> staged = new HashMap<>();
 
   OpenCalls(
-      Caller caller,
+      ToolCaller caller,
       EventLoop loop,
       LongSupplier clock,
       Stalls stalls,

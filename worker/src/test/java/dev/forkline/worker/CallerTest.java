@@ -13,9 +13,9 @@ import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.worker.call.Caller;
-import dev.forkline.worker.call.Originals;
 import dev.forkline.worker.call.OwnersRules;
+import dev.forkline.worker.call.SentDigests;
+import dev.forkline.worker.call.ToolCaller;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.ReplyRoom;
@@ -60,15 +60,15 @@ class CallerTest {
 
   CallerTest() throws IOException {}
 
-  private Caller caller(Map<String, String> environment) {
+  private ToolCaller caller(Map<String, String> environment) {
     EventLoop loop = network.bootstrap().config().group().next();
     var http = new Http(network.bootstrap(), new Proxies(environment), loop, clock::get);
-    var originals = new Originals(List.of(StandInLeader.TOKEN), _ -> {});
-    return new Caller(
+    var sentDigests = new SentDigests(List.of(StandInLeader.TOKEN), _ -> {});
+    return new ToolCaller(
         http,
         new Secrets(null, Map.of("FORKLINE_SECRET_DEFAULT__KEY", "a-client-secret")),
         new McpCarrier(),
-        originals,
+        sentDigests,
         new OwnersRules(null),
         _ -> {},
         loop);
@@ -90,7 +90,7 @@ class CallerTest {
         StandInLeader.tool(
             "read", server.url(), "output: ${{ %s }}".formatted(output), "timeout: 10m");
     EventLoop loop = network.bootstrap().config().group().next();
-    Caller caller = caller(Map.of());
+    ToolCaller caller = caller(Map.of());
 
     boolean stayed = false;
     // Cold code, or a lost core, can make any one reply slow.

@@ -8,7 +8,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.core.worker.Itinerary;
+import dev.forkline.core.worker.LinkPlan;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
@@ -37,7 +37,7 @@ class DrainTest {
 
   private final Coordinators coordinators =
       new Coordinators(
-          network, List.of(), new NoLinks(), () -> new Itinerary("w", "r", "a", state::workflows));
+          network, List.of(), new NoLinks(), () -> new LinkPlan("w", "r", "a", state::workflows));
   private long now;
 
   DrainTest() {

@@ -5,7 +5,7 @@ import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.clock.Lead;
-import dev.forkline.coordinator.routing.Abridging;
+import dev.forkline.coordinator.routing.PageTrimmer;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
@@ -103,7 +103,8 @@ public final class ListingRoutes {
       for (Summary row : found) {
         boolean isDue = people ? row.needsPerson() : !row.needsPerson() || shown.lacks(row.key());
         if (isDue && (awaited == null || awaited.phase.isInstance(row.phase()))) {
-          if (rows.size() == size || (Abridging.isAbridged(row) && !row.equals(found.getFirst()))) {
+          if (rows.size() == size
+              || (PageTrimmer.isAbridged(row) && !row.equals(found.getFirst()))) {
             return ApiAnswer.ok(new Page(rows, shown.before(cursor)));
           }
           rows.add(Row.of(row, apiRequest.coordinator().lead()));

@@ -59,7 +59,7 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   /** The only place where a local cluster is founded: empty data directories are never a reason. */
-  void found(Shape shape, @Nullable BackupSource backup) throws IOException {
+  void found(LocalClusterOptions shape, @Nullable BackupSource backup) throws IOException {
     Path draft = root.resolve("config.new");
     if (Files.exists(draft) || Files.exists(root.resolve("c0"))) {
       throw new IOException(
@@ -87,7 +87,7 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   /** Adds the nodes that the shape has and the cluster lacks. They join when they start. */
-  void grow(Shape shape) throws IOException, InterruptedException {
+  void grow(LocalClusterOptions shape) throws IOException, InterruptedException {
     List<LocalNode> nodes = nodes();
     int coordinators = requireNonNullElse(shape.coordinators, 0);
     LocalNode founder = nodes.getFirst();
@@ -150,7 +150,12 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   private static void describe(
-      Path directory, List<LocalNode> nodes, Shape shape, int port, int coordinators, int workers)
+      Path directory,
+      List<LocalNode> nodes,
+      LocalClusterOptions shape,
+      int port,
+      int coordinators,
+      int workers)
       throws IOException {
     int present = (int) nodes.stream().filter(node -> node.coordinator() != null).count();
     String seeds =

@@ -76,7 +76,7 @@ public final class TrainCommand implements Callable<Integer> {
   }
 
   private static void run(Path scratch, Path drafts) throws IOException, InterruptedException {
-    var shape = new Shape();
+    var shape = new LocalClusterOptions();
     shape.workers = 1;
     shape.shards = 3;
     shape.port = LocalCluster.freePorts(9);

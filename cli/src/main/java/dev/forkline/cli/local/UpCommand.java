@@ -33,7 +33,7 @@ public final class UpCommand implements Callable<Integer> {
       description = "For the cluster's config, data and logs.")
   Path directory;
 
-  @Mixin Shape shape;
+  @Mixin LocalClusterOptions shape;
 
   @Option(
       names = "--restore",

@@ -120,7 +120,7 @@ record Expectation(
 
   private static boolean argumentsFit(Json wanted, Json given) {
     JsonNode tree = wanted.tree();
-    return tree.isObject() ? Cue.fit(TestFile.members(tree), given) : wanted.sameValue(given);
+    return tree.isObject() ? MockReply.fit(TestFile.members(tree), given) : wanted.sameValue(given);
   }
 
   private static String differs(String what, Object wanted, @Nullable Object real) {

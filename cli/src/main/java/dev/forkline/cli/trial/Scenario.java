@@ -15,7 +15,7 @@ record Scenario(
     String id,
     long startedAt,
     Json input,
-    Map<String, List<Cue>> replies,
-    List<Cue> notices,
-    List<Cue> checks,
+    Map<String, List<MockReply>> replies,
+    List<MockReply> notices,
+    List<MockReply> checks,
     Expectation expectation) {}

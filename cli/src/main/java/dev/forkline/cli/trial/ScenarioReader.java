@@ -49,18 +49,20 @@ final class ScenarioReader {
         expectation(test.get("expect")));
   }
 
-  private Map<String, List<Cue>> replies(Field field) {
+  private Map<String, List<MockReply>> replies(Field field) {
     List<Step> answered =
         runbook.steps().stream()
             .filter(step -> step.tool() != null || step.isApproval() || step.isSignal())
             .flatMap(Step::withUndo)
             .toList();
     field.object(answered.stream().map(Step::id).toList());
-    var replies = new HashMap<String, List<Cue>>();
+    var replies = new HashMap<String, List<MockReply>>();
     for (Step step : answered) {
       Field given = field.get(step.id());
-      List<Cue> otherwise =
-          step.isUndo() ? List.of(new Cue(Map.of(), new Cue.Output(Json.NULL))) : List.of();
+      List<MockReply> otherwise =
+          step.isUndo()
+              ? List.of(new MockReply(Map.of(), new MockReply.Output(Json.NULL)))
+              : List.of();
       if (step.isSignal() && given.present()) {
         (given.node().isArray() ? given.items() : List.of(given))
             .forEach(it -> it.forbid("is not for a signal", "args", "status", "fails"));
@@ -70,12 +72,12 @@ final class ScenarioReader {
     return replies;
   }
 
-  private static List<Cue> cues(Field given, boolean approval) {
+  private static List<MockReply> cues(Field given, boolean approval) {
     List<Field> each = given.node().isArray() ? given.items() : List.of(given);
     return each.stream().map(reply -> cue(reply, approval)).toList();
   }
 
-  private static Cue cue(Field reply, boolean approval) {
+  private static MockReply cue(Field reply, boolean approval) {
     reply.object(
         approval
             ? List.of("approved", "by", "comment", "at", "silent")
@@ -87,20 +89,20 @@ final class ScenarioReader {
     } else if (!given.contains("status")) {
       reply.forbid("goes with \"status\"", "body");
     }
-    return new Cue(
+    return new MockReply(
         TestFile.members(arguments(reply.get("args")).tree()),
         answer(given.isEmpty() ? "" : given.getFirst(), reply));
   }
 
-  private static Cue.Answer answer(String kind, Field reply) {
+  private static MockReply.Answer answer(String kind, Field reply) {
     Field field = reply.get(kind);
     return switch (kind) {
-      case "output" -> new Cue.Output(Json.inOrder(field.node()));
-      case "status" -> new Cue.Http(field.integer(200, 599, 200), body(reply.get("body")));
-      case "fails" -> new Cue.Failure(requireNonNullElse(field.text(), ""));
+      case "output" -> new MockReply.Output(Json.inOrder(field.node()));
+      case "status" -> new MockReply.Http(field.integer(200, 599, 200), body(reply.get("body")));
+      case "fails" -> new MockReply.Failure(requireNonNullElse(field.text(), ""));
       case "approved" -> {
         field.expect(field.node().isBoolean(), "true or false", "Change it.");
-        yield new Cue.Decision(
+        yield new MockReply.Decision(
             field.node().booleanValue(),
             requireNonNullElse(reply.get("by").text(), "test"),
             requireNonNullElse(reply.get("comment").text(), ""),
@@ -108,7 +110,7 @@ final class ScenarioReader {
       }
       default -> {
         field.expect(field.node().booleanValue(), "true", "Change it.");
-        yield new Cue.Silence();
+        yield new MockReply.Silence();
       }
     };
   }

@@ -31,7 +31,7 @@ final class Trial implements LoneLeader.Outside {
 
   private final Scenario scenario;
   private final WorkflowKey key;
-  private final Cast cast;
+  private final MockTools mocks;
   private final List<Sent> writes = new ArrayList<>();
   private final LoneLeader leader;
   private int calls;
@@ -39,7 +39,7 @@ final class Trial implements LoneLeader.Outside {
   private Trial(Program program, Scenario scenario) {
     this.scenario = scenario;
     key = new WorkflowKey("default", scenario.id());
-    cast = new Cast(scenario);
+    mocks = new MockTools(scenario);
     leader = new LoneLeader(new LoneRunbook(program), new OpenGate(), this, scenario.startedAt());
   }
 
@@ -47,7 +47,7 @@ final class Trial implements LoneLeader.Outside {
   static List<String> run(Program program, Scenario scenario) {
     try {
       return new Trial(program, scenario).run(Runbook.of(program.runbook()).name());
-    } catch (Cast.Stuck e) {
+    } catch (MockTools.Stuck e) {
       return List.of(String.valueOf(e.getMessage()));
     }
   }
@@ -87,8 +87,8 @@ final class Trial implements LoneLeader.Outside {
   }
 
   private boolean signal(String step) {
-    Cue.Answer answer = cast.decision(step);
-    return answer instanceof Cue.Output(var body)
+    MockReply.Answer answer = mocks.decision(step);
+    return answer instanceof MockReply.Output(var body)
         ? leader.ask(new Request.Signal(key, step, body, body.digest(), null))
             instanceof Reply.Signalled
         : (answer != null && leader.skipAhead(Long.MAX_VALUE));
@@ -96,8 +96,8 @@ final class Trial implements LoneLeader.Outside {
 
   /** Returns false if the workflow is left waiting. Whoever decides is one of its approvers. */
   private boolean decide(Phase.Approving approval) {
-    Cue.Answer answer = cast.decision(approval.step());
-    if (!(answer instanceof Cue.Decision word)) {
+    MockReply.Answer answer = mocks.decision(approval.step());
+    if (!(answer instanceof MockReply.Decision word)) {
       return answer != null && leader.skipAhead(Long.MAX_VALUE);
     }
     if (leader.now() < word.at()) {
@@ -123,16 +123,16 @@ final class Trial implements LoneLeader.Outside {
   @Override
   public void see(Effect effect) {
     if (effect instanceof Effect.NoticeLost lost) {
-      throw new Cast.Stuck("a notice was lost: " + lost.reason());
+      throw new MockTools.Stuck("a notice was lost: " + lost.reason());
     }
   }
 
   @Override
   public Outcome read(ToolCall call) {
     if (++calls > MAX_CALLS) {
-      throw new Cast.Stuck(
+      throw new MockTools.Stuck(
           "step \"%s\": a test may make at most %d calls".formatted(call.step(), MAX_CALLS));
     }
-    return cast.answer(call);
+    return mocks.answer(call);
   }
 }

@@ -31,7 +31,7 @@ final class BulkOptions {
   boolean restored;
 
   @Mixin FilterOptions filter;
-  @Mixin Reach reach;
+  @Mixin AllNamespacesOption reach;
 
   /** Refuses a command line that names both one workflow and many, or neither. */
   void check(@Nullable String id, Terminal terminal) {

@@ -28,7 +28,7 @@ public final class ListCommand extends NamespaceCommand {
   @Nullable String status;
 
   @Mixin FilterOptions filter;
-  @Mixin Reach reach;
+  @Mixin AllNamespacesOption reach;
 
   @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int limit = 50;

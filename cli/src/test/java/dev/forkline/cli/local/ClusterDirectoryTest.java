@@ -16,7 +16,7 @@ class ClusterDirectoryTest {
     Files.writeString(
         configs.resolve("c1.yaml"),
         "id: c1\nrole: coordinator\ndata: ../c1\napi: 7403\nlisten: 7404\ntoken_file: token\n");
-    var shape = new Shape();
+    var shape = new LocalClusterOptions();
     shape.coordinators = 3;
 
     try (var directory = new ClusterDirectory(root)) {

@@ -88,7 +88,7 @@ public final class ShardListing implements AutoCloseable {
   }
 
   private Page page(List<Summary> rows) {
-    return new Page(Abridging.of(rows, metadata.requireTopology().shards()));
+    return new Page(PageTrimmer.of(rows, metadata.requireTopology().shards()));
   }
 
   /** A deleted namespace's history stays in the stores until it expires. */

@@ -104,7 +104,7 @@ final class Adviser {
     return advice(
         "together",
         writes,
-        saving(new Supposition.Group(groupOf(writes))),
+        saving(new WhatIf.Group(groupOf(writes))),
         "Put %s in one together, if their order does not matter. Each is then sent even if another fails."
             .formatted(ids(writes)));
   }
@@ -114,7 +114,7 @@ final class Adviser {
     return advice(
         "at_once",
         List.of(write),
-        learned.repeats(write) == null ? null : saving(new Supposition.Group(group)),
+        learned.repeats(write) == null ? null : saving(new WhatIf.Group(group)),
         "Give %s at_once: %d, unless one item at a time is the point."
             .formatted(write.id(), ITEMS_AT_ONCE));
   }
@@ -127,7 +127,7 @@ final class Adviser {
   }
 
   private Suggestion affects(String tool) {
-    Schedule freed = Schedule.likely(graph.with(new Supposition.Harmless(tool)), costs);
+    Schedule freed = Schedule.likely(graph.with(new WhatIf.Harmless(tool)), costs);
     List<Step> reads =
         graph.steps().stream()
             .filter(step -> graph.mayStartEarly(step) && freed.endOf(step) < asWritten.endOf(step))
@@ -163,7 +163,7 @@ final class Adviser {
 
   private Stream<Suggestion> moveUp(Step write) {
     int place = earliestPlace(write);
-    Schedule moved = Schedule.likely(graph.with(new Supposition.Move(write, place)), costs);
+    Schedule moved = Schedule.likely(graph.with(new WhatIf.Move(write, place)), costs);
     long sooner = asWritten.endOf(write) - moved.endOf(write);
     long saved = asWritten.time() - moved.time();
     String text =
@@ -235,7 +235,7 @@ final class Adviser {
         && !learned.isWellGuessed(read, source);
   }
 
-  private long saving(Supposition supposed) {
+  private long saving(WhatIf supposed) {
     return asWritten.time() - Schedule.likely(graph.with(supposed), costs).time();
   }
 

@@ -57,7 +57,7 @@ public record Explanation(
                 step -> (step.poll() != null || step.isForEach()) && learned.repeats(step) == null)
             .map(Step::id)
             .toList(),
-        new Brakes(graph, learned).all(),
+        new Bottlenecks(graph, learned).all(),
         Safety.of(program, graph),
         SharingGain.of(graph),
         new Adviser(graph, costs).all());

@@ -36,7 +36,7 @@ final class Graph {
   private final Map<Step, Set<Step>> sources = new HashMap<>();
   private final Map<Step, List<Step>> guards = new HashMap<>();
   private final Map<String, Tool> tools = new HashMap<>();
-  private final @Nullable Supposition supposed;
+  private final @Nullable WhatIf supposed;
 
   /** {@code notEarly} says, by tool, why a cluster has no evidence to start its GETs early. */
   Graph(Program program, Map<String, String> notEarly) {
@@ -49,7 +49,7 @@ final class Graph {
     supposed = null;
   }
 
-  private Graph(Graph asWritten, Supposition supposed) {
+  private Graph(Graph asWritten, WhatIf supposed) {
     program = asWritten.program;
     notEarly = asWritten.notEarly;
     runbook = asWritten.runbook;
@@ -57,12 +57,12 @@ final class Graph {
     steps = new ArrayList<>(asWritten.steps);
     this.supposed = supposed;
     marked = asWritten.marked;
-    if (supposed instanceof Supposition.Move(var step, int place)) {
+    if (supposed instanceof WhatIf.Move(var step, int place)) {
       steps.add(place, steps.remove(step.index()));
     }
   }
 
-  Graph with(Supposition change) {
+  Graph with(WhatIf change) {
     return new Graph(this, change);
   }
 
@@ -84,8 +84,7 @@ final class Graph {
   }
 
   private List<Step> before(Step step) {
-    return steps.subList(
-        0, supposed instanceof Supposition.Move ? steps.indexOf(step) : step.index());
+    return steps.subList(0, supposed instanceof WhatIf.Move ? steps.indexOf(step) : step.index());
   }
 
   List<Step> steps() {
@@ -98,7 +97,7 @@ final class Graph {
   }
 
   @Nullable WriteGroup groupOf(Step step) {
-    return supposed instanceof Supposition.Group(var group) && group.steps().contains(step)
+    return supposed instanceof WhatIf.Group(var group) && group.steps().contains(step)
         ? group
         : runbook.groupOf(step);
   }
@@ -120,7 +119,7 @@ final class Graph {
   }
 
   boolean mayStartEarly(Step step) {
-    if (supposed instanceof Supposition.Uncached) {
+    if (supposed instanceof WhatIf.Uncached) {
       return step.tool() != null && tool(step).isPlainRead();
     }
     return Ordering.mayStartEarly(this::tool, step) && !notEarly.containsKey(step.tool());
@@ -165,8 +164,7 @@ final class Graph {
   }
 
   private boolean holdsBack(Step earlier, Step read) {
-    boolean harmless =
-        supposed instanceof Supposition.Harmless(var tool) && tool.equals(earlier.tool());
+    boolean harmless = supposed instanceof WhatIf.Harmless(var tool) && tool.equals(earlier.tool());
     return !harmless && !earlier.isEnd() && Ordering.holdsBack(this::tool, earlier, read);
   }
 

@@ -21,7 +21,7 @@ public record LateReads(List<Read> reads, String unit, long atStake) {
   public static LateReads of(
       Program program, Map<String, String> reasons, List<StepStatistics> times) {
     var graph = new Graph(program, reasons);
-    Graph freed = graph.with(new Supposition.Uncached());
+    Graph freed = graph.with(new WhatIf.Uncached());
     var costs = StepCosts.of(graph, Learned.ofTimes(times));
     return new LateReads(
         graph.steps().stream()

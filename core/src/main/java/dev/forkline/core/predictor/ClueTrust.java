@@ -31,7 +31,7 @@ final class ClueTrust {
   private float repeatRate = 0.6f;
 
   private float repeatTrials = 3;
-  private final Horizon horizon = new Horizon();
+  private final StalenessCutoff cutoff = new StalenessCutoff();
 
   private long latestKey;
   private float echoRate;
@@ -51,7 +51,7 @@ final class ClueTrust {
   /** Scores a tally against the real answer, before the tally counts it. */
   void score(AnswerCounts tally, int meaning) {
     AnswerCounts.Entry first = tally.first();
-    horizon.score(tally.taughtAt(), odds(tally, first), first.meaning() == meaning);
+    cutoff.score(tally.taughtAt(), odds(tally, first), first.meaning() == meaning);
     for (AnswerCounts.Entry entry : tally.entries()) {
       int kind = kind(tally, entry);
       trials[kind] = Math.min(trials[kind] + 1, MAX_TRIALS);
@@ -63,7 +63,7 @@ final class ClueTrust {
 
   /** Whether a tally dates from before a change to all of this clue's answers. */
   boolean isOutdated(AnswerCounts tally) {
-    return horizon.hides(tally.taughtAt());
+    return cutoff.hides(tally.taughtAt());
   }
 
   private static int kind(AnswerCounts tally, AnswerCounts.Entry entry) {
@@ -84,7 +84,7 @@ final class ClueTrust {
    */
   void lookForEcho(Clue clue, JsonNode meaning, boolean answerChanged) {
     if (clue.key() != latestKey) {
-      boolean echo = Echoes.repeats(meaning, clue);
+      boolean echo = CluePatterns.repeats(meaning, clue);
       if (answerChanged || !echo) {
         echoTrials = Math.min(echoTrials + 1, MAX_TRIALS);
         echoRate += ((echo ? 1 : 0) - echoRate) / echoTrials;

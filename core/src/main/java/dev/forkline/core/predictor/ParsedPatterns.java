@@ -35,7 +35,7 @@ final class ParsedPatterns {
 
   private Parsed keep(int meaning, JsonNode tree, long maxBytes) {
     int size = Integer.MAX_VALUE - TreeSize.roomAfter(tree, Integer.MAX_VALUE);
-    var parsed = new Parsed(tree, Echoes.areIn(tree), BYTES_PER_SIZE * size);
+    var parsed = new Parsed(tree, CluePatterns.areIn(tree), BYTES_PER_SIZE * size);
     if (bytes + parsed.bytes() > maxBytes) {
       clear();
     }

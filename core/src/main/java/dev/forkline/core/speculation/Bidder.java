@@ -31,7 +31,7 @@ final class Bidder {
   private final Outlook outlook;
   private final ForkTree tree;
   private final WorkflowPrices quotes;
-  private final Account account;
+  private final SpeculationAccount account;
   private final PlanDraft draft;
   private final long waitedMillis;
   private final List<Candidate> candidates;
@@ -44,7 +44,7 @@ final class Bidder {
       Outlook outlook,
       ForkTree tree,
       WorkflowPrices quotes,
-      Account account,
+      SpeculationAccount account,
       PlanDraft draft,
       long waitedMillis) {
     this.outlook = outlook;

@@ -29,7 +29,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   private final Guesser guesser;
   private final Teacher teacher;
   private final WorkflowPrices quotes;
-  private final Account account;
+  private final SpeculationAccount account;
   private final LateHedger lateHedger;
   private final Refutations refutations = new Refutations();
 
@@ -62,7 +62,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     int width = quotes.unlimited() ? 1 : tactics.width();
     guesser = new Guesser(outlook, real, wiring, learning, record, width);
     teacher = new Teacher(outlook, real, guesser, learning, record);
-    account = new Account(learning, record, quotes);
+    account = new SpeculationAccount(learning, record, quotes);
     lateHedger = new LateHedger(outlook, record, quotes, account);
   }
 

@@ -22,7 +22,7 @@ final class GuessingRules {
   private final boolean[] hintable;
   private final Topic[] topics;
   private final CallNames[] callNames;
-  private final Persistence[] persistences;
+  private final ReplyStickiness[] persistences;
 
   // By step.
   private final boolean[] hidesArguments;
@@ -43,7 +43,7 @@ final class GuessingRules {
     hintable = new boolean[guessable.length];
     topics = new Topic[guessable.length];
     callNames = new CallNames[guessable.length];
-    persistences = new Persistence[guessable.length];
+    persistences = new ReplyStickiness[guessable.length];
     hidesArguments = new boolean[steps.size()];
     for (int id = 0; id < guessable.length; id++) {
       Facet facet = wiring.facet(id);
@@ -145,7 +145,7 @@ final class GuessingRules {
     return arguments == null ? LatestReplies.NO_CALL : callNames[facet.id].of(arguments);
   }
 
-  Persistence persistence(Facet facet) {
+  ReplyStickiness persistence(Facet facet) {
     return persistences[facet.id];
   }
 

@@ -14,9 +14,10 @@ final class LateHedger {
   private final Outlook outlook;
   private final TrackRecord record;
   private final WorkflowPrices quotes;
-  private final Account account;
+  private final SpeculationAccount account;
 
-  LateHedger(Outlook outlook, TrackRecord record, WorkflowPrices quotes, Account account) {
+  LateHedger(
+      Outlook outlook, TrackRecord record, WorkflowPrices quotes, SpeculationAccount account) {
     this.outlook = outlook;
     this.record = record;
     this.quotes = quotes;

@@ -13,7 +13,7 @@ final class NamespaceRecord {
   private static final int MAX_TOOLS = 4_096;
 
   final Calibration calibration = new Calibration();
-  final Persistence persistence = new Persistence(null);
+  final ReplyStickiness persistence = new ReplyStickiness(null);
   final WastePrice price = new WastePrice(calibration);
 
   /** By tool. */

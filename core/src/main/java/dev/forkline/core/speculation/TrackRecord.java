@@ -62,7 +62,7 @@ final class TrackRecord {
 
   private final Map<String, StepTimes> times = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
-  private final Map<Topic, Persistence> persistences = new ConcurrentHashMap<>();
+  private final Map<Topic, ReplyStickiness> persistences = new ConcurrentHashMap<>();
   private final Map<String, CacheRecord> caching = new ConcurrentHashMap<>();
   private final Map<GlimpseTopic, GlimpseRecord> glimpses = new ConcurrentHashMap<>();
   private volatile long missesInARow;
@@ -96,8 +96,8 @@ final class TrackRecord {
     return times.computeIfAbsent(step, _ -> new StepTimes());
   }
 
-  Persistence persistence(Topic topic) {
-    return persistences.computeIfAbsent(topic, _ -> new Persistence(shared.persistence));
+  ReplyStickiness persistence(Topic topic) {
+    return persistences.computeIfAbsent(topic, _ -> new ReplyStickiness(shared.persistence));
   }
 
   CacheRecord caching(String step) {

@@ -37,7 +37,7 @@ public sealed interface Downlink {
    * A worker dials all that any list names, and drops those that the highest revision lacks.
    *
    * @param cluster the id of their cluster, if it is known
-   * @param berths if set, a worker dials only those of them that its {@link Itinerary} wants
+   * @param berths if set, a worker dials only those of them that its {@link LinkPlan} wants
    */
   record Coordinators(
       long revision,

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * The arguments of writes that wait at a worker for their release. They outlast an attempt that is
- * not sent. Nothing here decides whether one is sent: {@link WriteAttempts} does.
+ * not sent. Nothing here decides whether one is sent: {@link ReceivedWrites} does.
  */
 final class StagedWrites {
   private record Staged(String leader, ToWorker.StageWrite order) {}
@@ -22,10 +22,10 @@ final class StagedWrites {
   /** What each open attempt was staged under. */
   private final Map<CallId, CallId> inUse = new HashMap<>();
 
-  private final WriteAttempts attempts;
+  private final ReceivedWrites attempts;
   private final Consumer<WorkerEffect> effects;
 
-  StagedWrites(WriteAttempts attempts, Consumer<WorkerEffect> effects) {
+  StagedWrites(ReceivedWrites attempts, Consumer<WorkerEffect> effects) {
     this.attempts = attempts;
     this.effects = effects;
   }

@@ -32,7 +32,7 @@ public final class WorkerState {
   private final Leaders leaders = new Leaders();
   private final RunningClock clock = new RunningClock();
   private final HeldReads reads;
-  private final WriteAttempts attempts;
+  private final ReceivedWrites attempts;
   private final StagedReads stagedReads = new StagedReads(effects::add);
   private final StagedWrites stagedWrites;
 
@@ -60,7 +60,7 @@ public final class WorkerState {
   /** An output of more than {@code smallBytes} is large. */
   public WorkerState(int smallBytes) {
     reads = new HeldReads(effects::add, clock, smallBytes);
-    attempts = new WriteAttempts(effects::add, clock, smallBytes);
+    attempts = new ReceivedWrites(effects::add, clock, smallBytes);
     stagedWrites = new StagedWrites(attempts, effects::add);
   }
 

@@ -70,7 +70,7 @@ class LatestReplyTest {
   @Test
   void aTopicStopsHeedingRepliesThatHoldOnlyByChance() {
     var random = new Random(1);
-    var persistence = new Persistence(null);
+    var persistence = new ReplyStickiness(null);
     for (int i = 0; i < 2_000; i++) {
       persistence.score(0, 0.3, random.nextDouble() < 0.86);
       persistence.score(1, 0.3, random.nextDouble() < 0.3);

@@ -20,7 +20,7 @@ final class Voting {
   private final Engine engine;
   private final ReplicaRecovery recovery;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
-  private final Rivalry rivalry;
+  private final SplitVoteGuard splitVotes;
   private @Nullable RequestVoteRequestProto newcomersVote;
 
   Voting(
@@ -33,7 +33,7 @@ final class Voting {
     this.trustFilter = trustFilter;
     this.engine = engine;
     this.recovery = recovery;
-    rivalry = new Rivalry(TIMEOUTS_FOR_A_RIVAL * electionMillis, GroupCalls::clockMillis);
+    splitVotes = new SplitVoteGuard(TIMEOUTS_FOR_A_RIVAL * electionMillis, GroupCalls::clockMillis);
   }
 
   Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
@@ -79,7 +79,7 @@ final class Voting {
     }
     Engine.Vote vote = engine.onVote(request);
     if (vote.granted() && request.getPreVote()) {
-      rivalry.supported(termOf(request), outranks(request));
+      splitVotes.supported(termOf(request), outranks(request));
     }
     // A vote that was being given as the gate shut may be missing from the farewell.
     return new Message.Ballot(
@@ -88,7 +88,7 @@ final class Voting {
 
   /** Whether this replica has lately backed another for that term. */
   boolean givesWay(long term) {
-    return rivalry.givesWay(term);
+    return splitVotes.givesWay(term);
   }
 
   private boolean outranks(RequestVoteRequestProto rival) {
@@ -118,15 +118,15 @@ final class Voting {
 
   private Message.Ballot askForPreVote(Member voter, RequestVoteRequestProto request)
       throws IOException {
-    rivalry.beginAsking();
+    splitVotes.beginAsking();
     try {
-      if (rivalry.givesWay(termOf(request))) {
+      if (splitVotes.givesWay(termOf(request))) {
         return refusedVote();
       }
       Message.Ballot ballot = ballot(voter, request);
-      return ballot.granted() && rivalry.givesWay(termOf(request)) ? refusedVote() : ballot;
+      return ballot.granted() && splitVotes.givesWay(termOf(request)) ? refusedVote() : ballot;
     } finally {
-      rivalry.endAsking();
+      splitVotes.endAsking();
     }
   }
 

@@ -28,7 +28,7 @@ public final class Listener implements AutoCloseable {
   private final ReplicaHandshake credentials;
   private final ServerSocketChannel server;
   private final Semaphore slots = new Semaphore(MAX_CONNECTIONS);
-  private final Deadlines deadlines;
+  private final ChannelDeadlines deadlines;
 
   /** The port stays taken for as long as a thread is inside accept. */
   private final Semaphore accepting = new Semaphore(1);
@@ -43,7 +43,7 @@ public final class Listener implements AutoCloseable {
       server.close();
       throw new IOException("cannot listen on " + config.bind() + ": " + e.getMessage(), e);
     }
-    deadlines = new Deadlines();
+    deadlines = new ChannelDeadlines();
   }
 
   public void start(Handler handler) {

@@ -21,7 +21,7 @@ public final class ReplicaDialer implements ReplicaNetwork, AutoCloseable {
   private static final long GREETING_MILLIS = 3_000;
 
   private final ReplicaHandshake credentials;
-  private final Deadlines deadlines = new Deadlines();
+  private final ChannelDeadlines deadlines = new ChannelDeadlines();
   private final Map<Member, Deque<ReplicaConnection>> idle = new ConcurrentHashMap<>();
   private volatile boolean closed;
 

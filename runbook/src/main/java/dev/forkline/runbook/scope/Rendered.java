@@ -65,7 +65,7 @@ public final class Rendered extends Formula {
 
   JsonNode render(ScopeBindings reader) {
     ScopeBindings bindings = reader.at(place);
-    Workings workings = bindings.workings();
+    RenderedValues workings = bindings.workings();
     return isCondition
         ? BooleanNode.valueOf(
             Rendering.truth(

@@ -36,7 +36,7 @@ public record ScopeBindings(
     JsonNode local,
     int index,
     Budget budget,
-    @Nullable Workings shared)
+    @Nullable RenderedValues shared)
     implements Bindings {
 
   public ScopeBindings(Scope scope, Outline outline, int position) {
@@ -51,7 +51,7 @@ public record ScopeBindings(
         NullNode.getInstance(),
         place.list.round,
         new Budget(),
-        place.outline.hasBlocks() ? new Workings(false) : null);
+        place.outline.hasBlocks() ? new RenderedValues(false) : null);
   }
 
   /** For a test of one output, which does not ask whether that step's blocks run. */
@@ -63,7 +63,7 @@ public record ScopeBindings(
         NullNode.getInstance(),
         place.list.round,
         new Budget(),
-        new Workings(true));
+        new RenderedValues(true));
   }
 
   public ScopeBindings forNotice(JsonNode failure) {
@@ -87,7 +87,7 @@ public record ScopeBindings(
     return new ScopeBindings(scope, other, unknownIsNull, local, other.list.round, budget, shared);
   }
 
-  Workings workings() {
+  RenderedValues workings() {
     return requireNonNull(shared);
   }
 
@@ -107,7 +107,7 @@ public record ScopeBindings(
     return (shared == null ? this : using(shared.forKey())).follow(access);
   }
 
-  ScopeBindings using(Workings other) {
+  ScopeBindings using(RenderedValues other) {
     return new ScopeBindings(scope, place, unknownIsNull, local, index, budget, other);
   }
 

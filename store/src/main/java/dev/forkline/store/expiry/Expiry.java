@@ -233,7 +233,9 @@ public final class Expiry {
     return firings.size() == CHUNK;
   }
 
-  /** Its records in files are only released. A {@link Thinning} takes them off the disk. */
+  /**
+   * Its records in files are only released. A {@link HistoryCompaction} takes them off the disk.
+   */
   public static void dropHistory(Tables tables, Change change, Summary ended)
       throws RocksDBException {
     Key postscripts = Keys.postscripts(ended.key(), ended.startedAt());

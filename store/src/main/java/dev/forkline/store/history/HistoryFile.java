@@ -1,6 +1,6 @@
 package dev.forkline.store.history;
 
-import dev.forkline.store.expiry.Thinning;
+import dev.forkline.store.expiry.HistoryCompaction;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,7 +10,7 @@ import java.util.BitSet;
 
 /**
  * Which records one history file holds, and where. They lie in runs of adjacent addresses: one,
- * until a {@link Thinning} leaves gaps. Thread-safe.
+ * until a {@link HistoryCompaction} leaves gaps. Thread-safe.
  */
 public final class HistoryFile {
   static final int ABSENT = -1;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.runbook.call.ToolRequest;
 import dev.forkline.runbook.tool.ToolCredentials;
-import dev.forkline.worker.auth.Grant.AccessToken;
+import dev.forkline.worker.auth.TokenGrant.AccessToken;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
@@ -41,7 +41,7 @@ public final class AccessTokens {
   private final AtomicLong keptBytes = new AtomicLong();
 
   // The secret is part of the key, so that a rotated one takes effect at once.
-  private final Map<Grant, Holder> holders = new ConcurrentHashMap<>();
+  private final Map<TokenGrant, Holder> holders = new ConcurrentHashMap<>();
 
   /** Answers are parsed on {@code thread}. */
   public AccessTokens(Http http, Executor thread) {
@@ -69,7 +69,7 @@ public final class AccessTokens {
       keptBytes.set(0);
       holders.clear();
     }
-    var grant = new Grant(namespace, client, keyring.require(client.clientSecret()));
+    var grant = new TokenGrant(namespace, client, keyring.require(client.clientSecret()));
     Holder holder = holders.computeIfAbsent(grant, Holder::new);
     AccessToken kept = holder.token;
     long renewAt = kept == null ? 0 : kept.lifeMillis() * 3 / 4;
@@ -111,13 +111,13 @@ public final class AccessTokens {
   }
 
   private final class Holder {
-    private final Grant grant;
+    private final TokenGrant grant;
     private volatile @Nullable AccessToken token;
     private @Nullable CompletableFuture<AccessToken> fetching;
     private long askedAt;
     private long askedForMillis;
 
-    Holder(Grant grant) {
+    Holder(TokenGrant grant) {
       this.grant = grant;
     }
 
@@ -142,7 +142,8 @@ public final class AccessTokens {
         askedAt = now;
         ReplyRoom room = ReplyRoom.ofNoCall(grant.namespace());
         var order =
-            new Order(origin, grant.request(), now + timeoutMillis, Grant.MAX_REPLY_BYTES, room);
+            new Order(
+                origin, grant.request(), now + timeoutMillis, TokenGrant.MAX_REPLY_BYTES, room);
         var ending = new CompletableFuture<RequestEnding>();
         http.send(order, ending::complete);
         fetching =

@@ -10,7 +10,9 @@ import java.io.OutputStream;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Does for one program what its dead worker would have done. Its {@link Keeper} starts this. */
+/**
+ * Does for one program what its dead worker would have done. Its {@link PipeKeeper} starts this.
+ */
 final class KeeperMain {
   private static final long LOOK_MILLIS = 20;
   private static final int MOST_LOOKS = 100;
@@ -26,22 +28,23 @@ final class KeeperMain {
 
   public static void main(String[] args)
       throws ClassNotFoundException, IOException, InterruptedException {
-    Will will = Will.in(args[0]);
-    ProcessTree tree = will.tree() != null ? will.tree() : findByPipes();
+    CleanupPlan cleanup = CleanupPlan.in(args[0]);
+    ProcessTree tree = cleanup.tree() != null ? cleanup.tree() : findByPipes();
     if (tree != null) {
-      end(will, tree);
+      end(cleanup, tree);
     }
   }
 
-  private static void end(Will will, ProcessTree tree) throws IOException, InterruptedException {
-    switch (will.wish()) {
-      case Will.AwaitExit(long dueAt) -> {
+  private static void end(CleanupPlan cleanup, ProcessTree tree)
+      throws IOException, InterruptedException {
+    switch (cleanup.wish()) {
+      case CleanupPlan.AwaitExit(long dueAt) -> {
         drain(OUTPUT);
         if (!tree.exitsBy(dueAt) || tree.leader().showsAFailure() || PROGRAM.showsAFailure()) {
           tree.kill();
         }
       }
-      case Will.AwaitAnswer(String request, long dueAt, ProcessTree onceAnswered) -> {
+      case CleanupPlan.AwaitAnswer(String request, long dueAt, ProcessTree onceAnswered) -> {
         OutputStream requests = INPUT.writer();
         var wire = new StdioWire(OUTPUT.reader(), requests);
         var ending = wire.expect(request, _ -> {}, McpJson::decode);
@@ -59,14 +62,14 @@ final class KeeperMain {
           tree.kill();
         }
       }
-      case Will.Close() -> {
+      case CleanupPlan.Close() -> {
         drain(OUTPUT);
-        if (will.hasInput() && will.tree() == null) { // Or else its keeper has closed it.
+        if (cleanup.hasInput() && cleanup.tree() == null) { // Or else its keeper has closed it.
           INPUT.close();
         }
         tree.killOnceClosed();
       }
-      case Will.Kill() -> tree.kill();
+      case CleanupPlan.Kill() -> tree.kill();
     }
   }
 

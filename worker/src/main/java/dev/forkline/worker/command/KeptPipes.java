@@ -30,12 +30,12 @@ final class KeptPipes implements AutoCloseable {
   private final PipeEnd.Pipe outputPipe;
   private final PipeEnd.Pipe errorPipe;
   private final PipeEnd.@Nullable Pipe inputPipe;
-  private @Nullable Will will;
-  private Keeper keeper;
+  private @Nullable CleanupPlan cleanup;
+  private PipeKeeper keeper;
   private @Nullable ProcessFile program;
 
   /** Returns once a keeper holds them too. They are among the {@code kept} until let go. */
-  KeptPipes(Set<KeptPipes> kept, boolean ofServer, Will.Wish wish) throws IOException {
+  KeptPipes(Set<KeptPipes> kept, boolean ofServer, CleanupPlan.Wish wish) throws IOException {
     this.kept = kept;
     try {
       outputPipe = newPipe();
@@ -46,9 +46,9 @@ final class KeptPipes implements AutoCloseable {
       input =
           inputPipe == null ? OutputStream.nullOutputStream() : noted(inputPipe.writing().writer());
       synchronized (this) {
-        var first = new Will(ofServer, null, wish);
+        var first = new CleanupPlan(ofServer, null, wish);
         keeper = newKeeper(first);
-        will = first;
+        cleanup = first;
       }
       kept.add(this);
     } catch (IOException e) {
@@ -62,21 +62,21 @@ final class KeptPipes implements AutoCloseable {
         PipeEnd error = errorPipe.writing();
         PipeEnd in = inputPipe == null ? null : inputPipe.reading()) {
       builder.redirectOutput(out.file()).redirectError(error.file());
-      return Orphans.start(in == null ? builder : builder.redirectInput(in.file()));
+      return OrphanReaper.start(in == null ? builder : builder.redirectInput(in.file()));
     }
   }
 
   synchronized void started(ProcessTree tree) {
-    if (will != null) {
+    if (cleanup != null) {
       program = inputPipe == null ? ProcessFile.of(tree.leader()) : null;
-      bequeath(tree, will.wish());
+      bequeath(tree, cleanup.wish());
     }
   }
 
   /** Tells the keeper what to do if the worker dies from now on. */
-  synchronized void bequeath(@Nullable ProcessTree tree, Will.Wish wish) {
-    if (will != null) {
-      amend(will.with(tree, wish));
+  synchronized void bequeath(@Nullable ProcessTree tree, CleanupPlan.Wish wish) {
+    if (cleanup != null) {
+      amend(cleanup.with(tree, wish));
     }
   }
 
@@ -87,12 +87,12 @@ final class KeptPipes implements AutoCloseable {
 
   /** Stops reading, and leaves alone what still runs. A server's input ends. */
   synchronized void letGo() {
-    if (will == null) {
+    if (cleanup == null) {
       return;
     }
     handOver(outputPipe.reading(), output);
     handOver(errorPipe.reading(), errors);
-    forget(Keeper::dismiss);
+    forget(PipeKeeper::dismiss);
     endInput();
     outputPipe.reading().close();
     errorPipe.reading().close();
@@ -101,8 +101,8 @@ final class KeptPipes implements AutoCloseable {
   /** The keeper closes its end too. */
   synchronized void endInput() {
     if (inputPipe != null) {
-      if (will != null) {
-        amend(will.withoutInput());
+      if (cleanup != null) {
+        amend(cleanup.withoutInput());
       }
       close(input);
       inputPipe.writing().close();
@@ -112,17 +112,17 @@ final class KeptPipes implements AutoCloseable {
   /** For pipes that no program has got. */
   @Override
   public synchronized void close() {
-    forget(Keeper::dismiss);
+    forget(PipeKeeper::dismiss);
     opened.forEach(KeptPipes::close);
   }
 
   /** As the worker's death would. */
   synchronized void leaveToKeeper() {
-    forget(Keeper::leave);
+    forget(PipeKeeper::leave);
   }
 
-  private void forget(Consumer<Keeper> parting) {
-    will = null;
+  private void forget(Consumer<PipeKeeper> parting) {
+    cleanup = null;
     parting.accept(keeper);
     kept.remove(this);
     if (program != null) {
@@ -131,8 +131,8 @@ final class KeptPipes implements AutoCloseable {
     }
   }
 
-  private void amend(Will next) {
-    will = next;
+  private void amend(CleanupPlan next) {
+    cleanup = next;
     try {
       keeper.tell(next, program);
     } catch (IOException gone) {
@@ -140,10 +140,10 @@ final class KeptPipes implements AutoCloseable {
     }
   }
 
-  private Keeper newKeeper(Will first) throws IOException {
+  private PipeKeeper newKeeper(CleanupPlan first) throws IOException {
     var next =
-        new Keeper(
-            Keeper.JVM,
+        new PipeKeeper(
+            PipeKeeper.JVM,
             outputPipe.reading(),
             errorPipe.reading(),
             inputPipe != null && first.hasInput() ? inputPipe.writing() : null);
@@ -153,10 +153,10 @@ final class KeptPipes implements AutoCloseable {
   }
 
   /** The program runs already, so it goes on even if no keeper can be had. */
-  private synchronized void replace(Keeper gone) {
+  private synchronized void replace(PipeKeeper gone) {
     try {
-      if (will != null && gone.equals(keeper)) {
-        keeper = newKeeper(will);
+      if (cleanup != null && gone.equals(keeper)) {
+        keeper = newKeeper(cleanup);
       }
     } catch (IOException e) {
       LOG.warn("A command has no keeper: {}", e.getMessage());

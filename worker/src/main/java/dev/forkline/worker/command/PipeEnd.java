@@ -59,7 +59,7 @@ final class PipeEnd implements AutoCloseable {
 
   /** Leaves the pipe to a reader that lasts for as long as any process can write to it. */
   void discardTheRest() throws IOException {
-    Orphans.start(
+    OrphanReaper.start(
         new ProcessBuilder("setsid", "cat")
             .directory(new File("/"))
             .redirectInput(file())

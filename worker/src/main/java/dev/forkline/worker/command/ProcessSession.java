@@ -88,7 +88,7 @@ final class ProcessSession {
 
   /** Returns once none of these runs, and lets the rest go. */
   private void kill(ProcessTree doomed) throws InterruptedException {
-    pipes.bequeath(doomed, new Will.Kill());
+    pipes.bequeath(doomed, new CleanupPlan.Kill());
     doomed.kill();
     awaitLastWords();
     pipes.letGo();

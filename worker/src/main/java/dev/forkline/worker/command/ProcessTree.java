@@ -84,7 +84,7 @@ record ProcessTree(
    * sessions.
    */
   CompletableFuture<Boolean> whenDaemonsAreGone(long since, Set<Integer> otherSessions) {
-    List<ProcessEntry> orphans = Orphans.surelyAllSince(since);
+    List<ProcessEntry> orphans = OrphanReaper.surelyAllSince(since);
     if (orphans == null) {
       return CompletableFuture.completedFuture(true)
           .thenComposeAsync(_ -> whenDaemonsAreGone(since, otherSessions), later());
@@ -100,7 +100,8 @@ record ProcessTree(
 
   /** The sessions of all of it that runs, and of the worker's orphans since that time. */
   Set<Integer> sessions(long since) {
-    return Stream.concat(members(new ProcessTable(), own).stream(), Orphans.since(since).stream())
+    return Stream.concat(
+            members(new ProcessTable(), own).stream(), OrphanReaper.since(since).stream())
         .map(ProcessEntry::session)
         .collect(toSet());
   }

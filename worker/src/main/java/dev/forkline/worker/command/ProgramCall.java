@@ -52,7 +52,7 @@ final class ProgramCall {
       throws InterruptedException {
     ProcessSession session;
     try (var args = new InputFile(order.call().args())) {
-      var pipes = new KeptPipes(kept, false, new Will.AwaitExit(time.dueAtNanos()));
+      var pipes = new KeptPipes(kept, false, new CleanupPlan.AwaitExit(time.dueAtNanos()));
       if (!time.mayBegin()) {
         pipes.close();
         return new Outcome.NotSent();
@@ -76,7 +76,7 @@ final class ProgramCall {
       ProcessSession.PIPES.execute(() -> read(session.pipes.output));
       while (code == null && time.leftMillis() > 0 && (verdicts.write() || unreadable == null)) {
         if (time.hasMoved()) {
-          session.pipes.bequeath(session.tree, new Will.AwaitExit(time.dueAtNanos()));
+          session.pipes.bequeath(session.tree, new CleanupPlan.AwaitExit(time.dueAtNanos()));
         }
         code = session.awaitExit(time.lookMillis());
       }

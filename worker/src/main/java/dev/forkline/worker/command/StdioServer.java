@@ -126,7 +126,7 @@ final class StdioServer {
         () ->
             session.pipes.bequeath(
                 ofLastRequest.alone(),
-                new Will.AwaitAnswer(Integer.toString(id), time.dueAtNanos(), atRest()));
+                new CleanupPlan.AwaitAnswer(Integer.toString(id), time.dueAtNanos(), atRest()));
     tellKeeper.run();
     if (!time.mayBegin()) {
       return null;
@@ -154,7 +154,7 @@ final class StdioServer {
 
   /** Its call is over, and it waits for another. */
   void rest() {
-    session.pipes.bequeath(atRest(), new Will.Close());
+    session.pipes.bequeath(atRest(), new CleanupPlan.Close());
   }
 
   /** Returns once it has gone, with all that its last request is known to have started. */

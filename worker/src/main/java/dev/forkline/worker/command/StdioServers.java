@@ -86,7 +86,7 @@ final class StdioServers {
   }
 
   private StdioServer start() throws IOException {
-    var pipes = new KeptPipes(allPipes, true, new Will.Close());
+    var pipes = new KeptPipes(allPipes, true, new CleanupPlan.Close());
     return new StdioServer(new ProcessSession(command, environment, pipes, null), this::dropIfIdle);
   }
 

@@ -88,28 +88,28 @@ public final class Codings {
     if (mayBePlain && !READ.contains(coding) && !NOT_READ.contains(coding)) {
       return body;
     }
-    var inflation = new Inflation(body, maxBytes);
+    var decompressor = new BodyDecompressor(body, maxBytes);
     try {
       if (!READ.contains(coding)) {
         throw new IOException("only gzip and deflate are supported");
       }
-      inflation.read(!coding.equals("deflate"));
+      decompressor.read(!coding.equals("deflate"));
     } catch (IOException e) {
       throw new UndecodedException(
           "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(),
-          mayBePlain && body.length > 1 ? body : startOf(coding, body, inflation));
+          mayBePlain && body.length > 1 ? body : startOf(coding, body, decompressor));
     }
-    byte[] plain = inflation.plain();
+    byte[] plain = decompressor.plain();
     if (plain.length > maxBytes) {
       throw new UndecodedException(ReplyReader.tooLarge(maxBytes), plain);
     }
     return plain;
   }
 
-  private static byte @Nullable [] startOf(String coding, byte[] body, Inflation failed) {
+  private static byte @Nullable [] startOf(String coding, byte[] body, BodyDecompressor failed) {
     if (READ.contains(coding)) {
       return failed.plain();
     }
-    return Glimpses.CODINGS.contains(coding) ? Glimpses.of(coding, body) : null;
+    return BodyPreviews.CODINGS.contains(coding) ? BodyPreviews.of(coding, body) : null;
   }
 }

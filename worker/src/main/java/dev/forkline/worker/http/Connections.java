@@ -31,7 +31,7 @@ final class Connections {
   private static final long SWEEP_MILLIS = 250;
 
   private final Bootstrap bootstrap;
-  private final Resolutions resolutions;
+  private final HostLookups lookups;
   private final LinkLocal linkLocal;
   private final UnacceptedWrites backlogs;
   private final LocalPorts ports;
@@ -45,7 +45,7 @@ final class Connections {
 
   Connections(
       Bootstrap bootstrap,
-      Resolutions resolutions,
+      HostLookups lookups,
       LinkLocal linkLocal,
       UnacceptedWrites backlogs,
       LocalPorts ports,
@@ -56,7 +56,7 @@ final class Connections {
             .clone(loop)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new Unattended());
-    this.resolutions = resolutions;
+    this.lookups = lookups;
     this.linkLocal = linkLocal;
     this.backlogs = backlogs;
     this.ports = ports;
@@ -134,7 +134,7 @@ final class Connections {
       connecting.addListener(
           _ -> {
             if (connecting.isSuccess()) {
-              resolutions.prefer(origin.firstHop(), connecting.getNow().remoteAddress());
+              lookups.prefer(origin.firstHop(), connecting.getNow().remoteAddress());
             }
           });
     }
@@ -157,7 +157,7 @@ final class Connections {
   }
 
   private void openSpare(Origin origin) {
-    var found = resolutions.find(origin.firstHop(), clock.getAsLong() + SWEEP_MILLIS);
+    var found = lookups.find(origin.firstHop(), clock.getAsLong() + SWEEP_MILLIS);
     List<InetSocketAddress> addresses =
         found.isSuccess() ? linkLocal.permitted(origin, found.getNow()) : List.of();
     if (!addresses.isEmpty()) {

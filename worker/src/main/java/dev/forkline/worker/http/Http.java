@@ -20,7 +20,7 @@ public final class Http {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final UnacceptedWrites backlogs = new UnacceptedWrites();
-  private final Resolutions resolutions;
+  private final HostLookups lookups;
   private final Connections connections;
   private final PacedTasks dialling;
   private final PacedTasks decoding;
@@ -41,10 +41,9 @@ public final class Http {
     this.clock = clock;
     this.dialling = new PacedTasks(loop);
     this.decoding = new PacedTasks(loop);
-    this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
+    this.lookups = new HostLookups(bootstrap.config().resolver(), loop, clock);
     var ports = new LocalPorts(Path.of("/proc"), clock);
-    this.connections =
-        new Connections(bootstrap, resolutions, linkLocal, backlogs, ports, loop, clock);
+    this.connections = new Connections(bootstrap, lookups, linkLocal, backlogs, ports, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
@@ -89,12 +88,12 @@ public final class Http {
 
   private void resolve(
       Order order, long halfTime, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
-    List<InetSocketAddress> known = resolutions.known(order.origin().firstHop());
+    List<InetSocketAddress> known = lookups.known(order.origin().firstHop());
     if (known != null) {
       startInTurn(order, known, halfTime, tap, listener);
       return;
     }
-    var found = resolutions.find(order.origin().firstHop(), order.dueAt());
+    var found = lookups.find(order.origin().firstHop(), order.dueAt());
     found.addListener(
         _ -> {
           if (found.isSuccess()) {

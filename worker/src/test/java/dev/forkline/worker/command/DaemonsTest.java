@@ -25,7 +25,7 @@ class DaemonsTest {
     // The daemon says its id once its parent has gone. Both run until their input ends.
     String text =
         "setsid -f %s /bin/sh -c 'read -r _; echo $$; read -r _'; echo; sleep 600".formatted(env);
-    Process script = Orphans.start(new ProcessBuilder("setsid", "sh", "-c", text));
+    Process script = OrphanReaper.start(new ProcessBuilder("setsid", "sh", "-c", text));
     ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
     try {
       script.inputReader().readLine();
@@ -54,7 +54,7 @@ class DaemonsTest {
         directory.resolve("relay"),
         "if [ $1 -lt 1000 ]; then setsid -f sh relay $(($1 + 1)); else : >acted; fi");
     Process script =
-        Orphans.start(
+        OrphanReaper.start(
             new ProcessBuilder("setsid", "sh", "relay", "0").directory(directory.toFile()));
     ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
     script.waitFor();
@@ -67,7 +67,7 @@ class DaemonsTest {
   @Test
   @Timeout(value = 5, unit = MINUTES)
   void aStrayChildOfTheWorkersOwnSessionIsReapedToo() throws Exception {
-    Process script = Orphans.start(new ProcessBuilder("sh", "-c", "sleep 0.2 & echo $!"));
+    Process script = OrphanReaper.start(new ProcessBuilder("sh", "-c", "sleep 0.2 & echo $!"));
     Path stray = Path.of("/proc", script.inputReader().readLine());
 
     while (Files.exists(stray)) {

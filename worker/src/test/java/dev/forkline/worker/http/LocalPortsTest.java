@@ -121,7 +121,7 @@ class LocalPortsTest {
       var connections =
           new Connections(
               new Bootstrap().channel(NioSocketChannel.class),
-              new Resolutions(DefaultAddressResolverGroup.INSTANCE, loop, () -> 0),
+              new HostLookups(DefaultAddressResolverGroup.INSTANCE, loop, () -> 0),
               LinkLocal.BARRED,
               new UnacceptedWrites(),
               new LocalPorts(Path.of(args[0]), () -> 0),

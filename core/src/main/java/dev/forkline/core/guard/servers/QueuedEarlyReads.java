@@ -25,7 +25,7 @@ final class QueuedEarlyReads {
     if (outcome instanceof Outcome.Succeeded) {
       dropSentBefore(call.sentAt - ORDER_MILLIS);
     }
-    if (call.early && !Swamping.mayLeaveWork(outcome, tookMillis)) {
+    if (call.early && !MassTimeouts.mayLeaveWork(outcome, tookMillis)) {
       reads.remove(call);
     }
   }

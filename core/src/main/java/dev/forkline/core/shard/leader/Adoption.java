@@ -45,7 +45,7 @@ final class Adoption {
   private final Context context;
   private final Allowances allowances;
   private final OpenReadAttempts attempts;
-  private final Inheritors inheritors;
+  private final InheritedReadUsers inheritors;
   private final @Nullable PoolId pool;
   private final long askUntil;
   private final boolean inherits;
@@ -72,7 +72,7 @@ final class Adoption {
       Context context,
       Allowances allowances,
       OpenReadAttempts attempts,
-      Inheritors inheritors,
+      InheritedReadUsers inheritors,
       @Nullable PoolId pool,
       List<WorkerId> asked) {
     this.pool = pool;

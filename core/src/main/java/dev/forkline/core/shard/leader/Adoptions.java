@@ -38,7 +38,7 @@ final class Adoptions {
       Context context,
       Allowances allowances,
       OpenReadAttempts attempts,
-      Inheritors inheritors,
+      InheritedReadUsers inheritors,
       List<WorkerId> asked) {
     this.context = context;
     inheritors

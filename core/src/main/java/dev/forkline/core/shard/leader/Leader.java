@@ -131,7 +131,7 @@ public final class Leader {
       keepersLog = new KeepersLog(context);
       adoptions =
           new Adoptions(
-              context, allowances, attempts, new Inheritors(runs, writes, searches), asked);
+              context, allowances, attempts, new InheritedReadUsers(runs, writes, searches), asked);
       requests = new ClientRequests(parts, runs, watchers, preparations);
     } catch (RuntimeException | StackOverflowError e) {
       held.giveBack(); // Nobody could resign it.

@@ -186,14 +186,13 @@ public final class ClientRequests {
           ? null
           : conflict("The id \"" + key.id() + "\" is taken by a different request.");
     }
-    Commission commission;
+    WorkflowSpec spec;
     try {
-      commission =
-          inherit == null ? Commission.of(context, submit) : Commission.of(context, inherit);
-    } catch (Commission.RefusedException refused) {
+      spec = inherit == null ? WorkflowSpec.of(context, submit) : WorkflowSpec.of(context, inherit);
+    } catch (WorkflowSpec.RefusedException refused) {
       return refused.reply;
     }
-    Program program = commission.program();
+    Program program = spec.program();
     if (inherit != null && OlderKeys.isTooLateFor(context, inherit)) {
       return conflict(
           "It began under release 0.1, whose shared keys later workflows no longer look for. Start a new workflow.");
@@ -229,11 +228,9 @@ public final class ClientRequests {
                 submit.priority(),
                 prepared == null ? null : prepared.submission().startedAt(),
                 inherit == null ? null : ConfirmedValues.originOf(inherit.from()),
-                inherit == null
-                    ? SubmissionCheck.rulesFor(context, key, program)
-                    : commission.rules(),
-                commission.labels(),
-                commission.version())
+                inherit == null ? SubmissionCheck.rulesFor(context, key, program) : spec.rules(),
+                spec.labels(),
+                spec.version())
             .completedFor(
                 Runbook.of(program.runbook()),
                 context.node.publicUrl(),

@@ -1,7 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import dev.forkline.core.worker.Downlink;
-import dev.forkline.core.worker.Itinerary;
+import dev.forkline.core.worker.LinkPlan;
 import dev.forkline.core.worker.ShardSet;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.core.worker.WorkerState;
@@ -12,25 +12,25 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The links of a worker that follows a production {@link Itinerary}. Ties and directions are
+ * The links of a worker that follows a production {@link LinkPlan}. Ties and directions are
  * implied, like heartbeats, and arrive whenever both ends are in touch.
  */
 final class Travels {
   private final Cluster cluster;
   private final Worker worker;
-  private final Itinerary itinerary;
+  private final LinkPlan linkPlan;
   private final Set<String> linked = new TreeSet<>();
 
   Travels(Cluster cluster, Worker worker, WorkerState state) {
     this.cluster = cluster;
     this.worker = worker;
-    itinerary =
-        new Itinerary(worker.id.name() + cluster.setting.workflows(), "", "", state::workflows);
-    itinerary.chooseAmong(
+    linkPlan =
+        new LinkPlan(worker.id.name() + cluster.setting.workflows(), "", "", state::workflows);
+    linkPlan.chooseAmong(
         IntStream.range(0, cluster.setting.coordinators())
             .mapToObj(i -> new Downlink.Berth("c" + i, "", "", false, ""))
             .toList());
-    linked.addAll(itinerary.wanted());
+    linked.addAll(linkPlan.wanted());
     worker.after(Uplink.HEARTBEAT_MILLIS, this::beat);
   }
 
@@ -39,7 +39,7 @@ final class Travels {
   }
 
   Uplink.Ties ties(Coordinator node) {
-    return itinerary.ties(node.name);
+    return linkPlan.ties(node.name);
   }
 
   /** Returns whether any of its coordinators could pass the word on. */
@@ -50,8 +50,8 @@ final class Travels {
   }
 
   void follow(Coordinator node, Downlink.Directions directions) {
-    itinerary.heard(node.name, directions);
-    if (!linked.containsAll(itinerary.wanted())) {
+    linkPlan.heard(node.name, directions);
+    if (!linked.containsAll(linkPlan.wanted())) {
       worker.after(cluster.world.dice().millis(1, 200), this::dial);
     }
   }
@@ -62,7 +62,7 @@ final class Travels {
   }
 
   private void beat() {
-    itinerary.beat();
+    linkPlan.beat();
     inTouch().forEach(node -> takeDirections(node, Stream.of()));
     dial();
     worker.after(Uplink.HEARTBEAT_MILLIS, this::beat);
@@ -83,8 +83,8 @@ final class Travels {
   }
 
   private void dial() {
-    boolean left = linked.removeIf(name -> !itinerary.keeps(name));
-    if (linked.addAll(itinerary.wanted()) || left) {
+    boolean left = linked.removeIf(name -> !linkPlan.keeps(name));
+    if (linked.addAll(linkPlan.wanted()) || left) {
       cluster.reviewLinks();
     }
   }
