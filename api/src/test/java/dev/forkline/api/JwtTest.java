@@ -81,6 +81,24 @@ class JwtTest {
         .expect(200);
   }
 
+  /** In milliseconds, none of these fits a long. */
+  @ParameterizedTest
+  @CsvSource({
+    "exp, -9.3e15, 401",
+    "exp, -1e300, 401",
+    "exp, 9.3e15, 200",
+    "exp, 1e300, 200",
+    "nbf, 9.3e15, 401",
+    "nbf, 1e300, 401",
+    "nbf, -9.3e15, 200",
+    "iat, 9.3e15, 200",
+    "iat, -9.3e15, 200"
+  })
+  void aTimeThatIsAgesAwayStaysOnItsSideOfNow(String claim, double seconds, int status) {
+    whoAmI(signed(it -> it.claim(claim, seconds))).expect(status);
+    whoAmI(signed(it -> it.claim(claim, (long) seconds))).expect(status);
+  }
+
   @Test
   void wrongSignaturesGet401() throws JOSEException {
     JWTClaimsSet claims = ISSUER.claims(ANA, "staff").build();

@@ -2,18 +2,24 @@ package dev.forkline.api.oidc;
 
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import java.text.ParseException;
 import java.util.Date;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One request's JWT. It may be judged often, but its signature only once for each set of keys. */
 public final class PresentedJwt {
   private static final int LEEWAY_SECONDS = 30;
+
+  /** The end of the year 9999. */
+  private static final long LAST_SECOND = 253_402_300_799L;
 
   private record Checked(JWKSet keys, Person person) {}
 
@@ -52,7 +58,7 @@ public final class PresentedJwt {
         throw SignInException.refused(
             "This JWT is not signed with a key that %s publishes.".formatted(issuer.url()));
       }
-      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      JWTClaimsSet claims = claimsOf(jwt);
       claimsAt(now).verify(claims, null);
       return claims;
     } catch (BadJWTException e) {
@@ -61,6 +67,17 @@ public final class PresentedJwt {
     } catch (ParseException | RuntimeException e) {
       throw SignInException.refused("This is no token of Forkline's, and no signed JWT.");
     }
+  }
+
+  /** The library makes milliseconds of any number, and an overflow turns past into future. */
+  private static JWTClaimsSet claimsOf(SignedJWT jwt) throws ParseException {
+    var claims = JSONObjectUtils.parse(jwt.getPayload().toString());
+    for (String time : List.of(JWTClaimNames.EXPIRATION_TIME, JWTClaimNames.NOT_BEFORE)) {
+      if (claims.get(time) instanceof Number seconds) {
+        claims.put(time, Math.clamp(seconds.longValue(), 0, LAST_SECOND));
+      }
+    }
+    return JWTClaimsSet.parse(claims);
   }
 
   @SuppressWarnings("JavaUtilDate") // The library's type.
