@@ -56,6 +56,18 @@ class ApproversTest {
   }
 
   @Test
+  void anotherCaseFreesNoStarterAndMakesNoApprover() {
+    in.put("/runbooks/ask", RUNBOOK.formatted("page", "1")).expect(201);
+    in.put("/grants/staff", "{'role': 'approve'}").expect(201);
+    rig.person(in, "zoë@example.com", "staff", "sre").run("ask-2", "ask");
+
+    Client again = rig.person(in, "ZOË@Example.com", "staff", "sre");
+    assertThat(again.post("/workflows/ask-2/approve", WORD).detail(403)).contains("somebody else");
+    Client outsider = rig.person(in, "bo@example.com", "staff", "SRE");
+    assertThat(outsider.post("/workflows/ask-2/approve", WORD).detail(403)).contains("[sre]");
+  }
+
+  @Test
   void aNoticeIsCheckedLikeAnyCallAndKeepsItsTool() {
     assertThat(in.put("/runbooks/ask", RUNBOOK.formatted("echo", "1")).detail(400))
         .contains("is a read");

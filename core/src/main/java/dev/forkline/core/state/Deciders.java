@@ -25,7 +25,7 @@ public record Deciders(List<String> groups, List<String> barred) {
 
   /** Why somebody who is in these groups may not, or null if they may. */
   public @Nullable String objection(String name, Collection<String> memberOf) {
-    if (barred.contains(name)) {
+    if (barred.stream().anyMatch(starter -> PersonNames.mayBeTheSame(name, starter))) {
       return name + " started or resumed this workflow, so somebody else must decide.";
     }
     return groups.isEmpty() || !Collections.disjoint(groups, memberOf)

@@ -11,6 +11,14 @@ public final class PersonNames {
     return claimed.contains("@") ? claimed : PREFIX + claimed;
   }
 
+  /**
+   * Issuers vary the case of one person's name, while tokens that differ in it are two. Use this to
+   * refuse, and never to allow.
+   */
+  static boolean mayBeTheSame(String by, String other) {
+    return includes(by) ? by.equalsIgnoreCase(other) : by.equals(other);
+  }
+
   public static boolean includes(String by) {
     return by.contains("@") || by.startsWith(PREFIX);
   }
