@@ -195,7 +195,7 @@ public final class Forkline {
           .name("completion")
           .usageMessage()
           .description("Print completion for bash and zsh: source <(forkline completion)");
-      root.addSubcommand(completion);
+      root.addSubcommand(completion).addSubcommand(new CommandLine.HelpCommand());
       root.getHelpSectionMap()
           .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> HelpSection.list(TOPICS, help));
     }

@@ -31,6 +31,13 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void helpIsACommandToo() {
+    assertThat(forkline("help").exits(0).out()).isEqualTo(forkline("--help").out());
+    assertThat(forkline("help", "run").exits(0).out()).isEqualTo(forkline("run", "--help").out());
+    assertThat(forkline("help", "nothing").exits(Exit.USAGE).err()).contains("nothing");
+  }
+
+  @Test
   void initNeedsAConfigThatNamesACoordinatorForEachReplica() throws IOException {
     String config = "{id: c0, role: coordinator, data: c0, token: t, shards: 1, %s}";
     Path file = directory.resolve("c0.yaml");
