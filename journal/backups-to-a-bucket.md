@@ -13,7 +13,7 @@ The index, which names the recipes, goes last, once its writer has [seen that ev
 
 **A chunk's name has the number of the backup that brought it, beside its hash. A backup uses only chunks of its own number, or those that the `last` names.**
 So a chunk that one backup has stopped naming is never named again, and a decision to delete it is right for ever, however late it arrives.
-The cleaner needs one rule: delete each chunk that is no younger than the oldest kept backup, unless a kept backup whose base is not kept names it. That is usually just the oldest, so it reads one backup's recipes however many are kept.
+The cleaner needs one rule: delete each chunk that is no younger than the oldest kept backup, unless a kept backup whose base is not kept names it. That is usually just the oldest, so it reads one backup's recipes however many are kept. [Only whole backups count](bugs/MB3.md) among those.
 
 | Event | What happens |
 | --- | --- |
@@ -56,4 +56,4 @@ The goal that p99 grows by under 2% is not shown: the runs without backups diffe
 One trial by hand had a proxy that answered 15% of requests with 503. No backup failed, through a growth from 4 shards to 8, and the last was restored with 8.
 In a second, with `history: 30s` and `keep: 2`, a deleted namespace's output was gone from the bucket 25 s after the deletion. With the default history it stays as long as on the disks. Neither trial is a test.
 
-**Not done.** RocksDB's tables differ between replicas, so a new leader sends its shard's ids and keys again. A chunk that is damaged in the bucket is found only by a restore. Nothing has run against AWS itself, or with a role's credentials.
+**Not done.** RocksDB's tables differ between replicas, so a new leader sends its shard's ids and keys again. Nothing has run against AWS itself, or with a role's credentials.

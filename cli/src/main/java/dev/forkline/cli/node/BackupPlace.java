@@ -68,7 +68,8 @@ public sealed interface BackupPlace {
     @Override
     public BackupSource newest(@Nullable OffsetDateTime upTo, Terminal terminal)
         throws IOException {
-      return choose(id -> upTo == null || id.at() <= upTo.toInstant().toEpochMilli(), terminal);
+      Predicate<BackupId> wanted = id -> upTo == null || id.at() <= upTo.toInstant().toEpochMilli();
+      return announce(StoredBackup.newest(repository(), wanted), terminal);
     }
 
     @Override
@@ -76,13 +77,19 @@ public sealed interface BackupPlace {
       if (id == null) {
         throw terminal.misuse("The plan's backup is a file. Name that, and no bucket.");
       }
-      return choose(id::equals, terminal);
+      return announce(StoredBackup.named(repository(), id), terminal);
     }
 
-    private BackupSource choose(Predicate<BackupId> wanted, Terminal terminal) throws IOException {
-      var stored = StoredBackup.newest(Repository.in(new S3Bucket(address, null)), wanted);
+    private Repository repository() throws IOException {
+      return Repository.in(new S3Bucket(address, null));
+    }
+
+    private static BackupSource announce(StoredBackup stored, Terminal terminal) {
       for (BackupId lacking : stored.passedOver()) {
         terminal.line("Backup " + lacking.name() + " is not whole, and is passed over.");
+      }
+      if (!stored.passedOver().isEmpty()) {
+        terminal.line("So this restores an OLDER backup, the newest that is whole.");
       }
       terminal.line(
           "Restoring %s, which holds all that was shown before %s."

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.backup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.coordinator.bucket.Cleaner;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.BackupSchedule;
 import dev.forkline.coordinator.metadata.BucketBackups;
@@ -32,6 +33,7 @@ public final class BackupTimer implements AutoCloseable {
 
   private final BucketRound.Node node;
   private final ScheduledExecutorService thread = Threads.pool("backup-timer", 1);
+  private final Cleaner cleaner = new Cleaner();
   private @Nullable Retry retry;
 
   public BackupTimer(
@@ -64,7 +66,7 @@ public final class BackupTimer implements AutoCloseable {
 
   private @Nullable String failureOf(BucketRound round) {
     try {
-      round.run();
+      round.run(cleaner);
       return null;
     } catch (IOException | RuntimeException e) {
       String why = UnavailableException.reason(e);

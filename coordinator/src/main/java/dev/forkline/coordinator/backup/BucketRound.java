@@ -67,7 +67,7 @@ final class BucketRound {
   }
 
   /** Blocks. It soon ends once it is no longer wanted. */
-  void run() throws IOException {
+  void run(Cleaner cleaner) throws IOException {
     Repository repository =
         Uploads.open(schedule, node.metadata.requireTopology().clusterId(), this::isWanted);
     repository.claim();
@@ -95,7 +95,11 @@ final class BucketRound {
     var proposal = new Proposal.AdvanceBackups(standing, made);
     if (node.metadata.propose(proposal).join() instanceof Verdict.Accepted) {
       standing = made;
-      Cleaner.after(index.id(), schedule.keep(), repository);
+      if (!cleaner.after(index, schedule.keep(), schedule.everyMillis(), repository)) {
+        throw new IOException(
+            "The last backup needs an object that is damaged or missing in %s. The next sends it again."
+                .formatted(repository.bucket()));
+      }
     }
   }
 

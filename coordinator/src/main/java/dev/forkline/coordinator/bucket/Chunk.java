@@ -40,6 +40,11 @@ public record Chunk(long backup, String sha256, int length, long opening) {
     return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
   }
 
+  /** A name alone tells whether these are its bytes. */
+  static boolean isNameOf(String name, byte[] bytes) {
+    return name.endsWith("-" + Hashing.sha256().hashBytes(bytes));
+  }
+
   String name() {
     return backup + "-" + sha256;
   }

@@ -46,7 +46,7 @@ public final class GroupUpload {
     this.repository = repository;
     this.group = group;
     this.backup = backup;
-    inBucket = new HashSet<>(repository.chunkNames(group));
+    inBucket = new HashSet<>(repository.chunks(group).sound());
   }
 
   /**

@@ -7,8 +7,10 @@ import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * One cluster's backups under a prefix. Every method blocks.
  *
  * <pre>
- * owner                        the cluster's id
- * CLUSTER/backups/BACKUP       a {@link BackupIndex}
- * CLUSTER/groups/GROUP/CHUNK   a {@link Chunk}
+ * owner                                the cluster's id
+ * CLUSTER/backups/BACKUP               a {@link BackupIndex}
+ * CLUSTER/groups/GROUP/CHUNK           a {@link Chunk}
+ * CLUSTER/groups/GROUP/CHUNK.damaged   says that it was not read back as it was written
  * </pre>
  */
 public record Repository(Bucket bucket, String cluster) {
   private static final String OWNER = "owner";
+  private static final String DAMAGED = ".damaged";
   private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
 
   /** That of the cluster which the prefix belongs to. */
@@ -86,7 +90,7 @@ public record Repository(Bucket bucket, String cluster) {
 
   /** Fails unless all that it names is here. Other nodes have uploaded that, maybe elsewhere. */
   public void publish(BackupIndex index) throws IOException {
-    if (!StoredBackup.isWhole(index, this)) {
+    if (!new Stock(this).hasAllOf(index)) {
       throw new IOException(
           "%s lacks what has just been uploaded. Check that every coordinator reaches the same server."
               .formatted(bucket));
@@ -102,13 +106,39 @@ public record Repository(Bucket bucket, String cluster) {
     bucket.delete(backupsFolder() + id.name());
   }
 
-  Set<String> chunkNames(int group) throws IOException {
-    return bucket.list(folderOf(group));
+  /** The names of a group's chunks. To all but a restore, a damaged one is as good as missing. */
+  record Listing(NavigableSet<String> sound, Set<String> damaged) {}
+
+  Listing chunks(int group) throws IOException {
+    var listing = new Listing(new TreeSet<>(), new TreeSet<>());
+    for (String key : bucket.list(folderOf(group))) {
+      String name = key.endsWith(DAMAGED) ? key.substring(0, key.length() - DAMAGED.length()) : key;
+      if (Chunk.backupIn(name).isPresent()) {
+        (name.equals(key) ? listing.sound() : listing.damaged()).add(name);
+      }
+    }
+    listing.sound().removeAll(listing.damaged());
+    return listing;
+  }
+
+  /** The chunk stays, since the fault may have been on the way. */
+  void markDamaged(int group, String chunkName) throws IOException {
+    bucket.put(folderOf(group) + chunkName + DAMAGED, new byte[0]);
+  }
+
+  void deleteDamaged(int group, String chunkName) throws IOException {
+    delete(group, chunkName);
+    delete(group, chunkName + DAMAGED);
+  }
+
+  /** Null if it is missing. */
+  byte @Nullable [] getUnchecked(int group, String chunkName) throws IOException {
+    return bucket.get(folderOf(group) + chunkName);
   }
 
   /** Null if it is missing or damaged. */
   byte @Nullable [] get(int group, Chunk chunk) throws IOException {
-    byte[] bytes = bucket.get(folderOf(group) + chunk.name());
+    byte[] bytes = getUnchecked(group, chunk.name());
     return bytes != null && chunk.holds(bytes) ? bytes : null;
   }
 

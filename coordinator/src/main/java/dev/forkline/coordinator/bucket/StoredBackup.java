@@ -9,18 +9,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A backup whose every chunk is in the bucket. Each is checked against its hash as it is read. */
+/** A backup to restore from. Each chunk is checked against its hash as it is read. */
 public final class StoredBackup {
   /** No name that matches can lead out of the directory that it is unpacked into. */
   private static final Pattern FILE = Pattern.compile("\\w[\\w.-]*");
+
+  private record Part(int group, Chunk chunk) {}
 
   private final Repository repository;
   private final BackupIndex index;
@@ -38,17 +40,16 @@ public final class StoredBackup {
     this.passedOver = passedOver;
   }
 
-  /** The newest whole one among those that are {@code wanted}. */
+  /** The newest whole one among those that are {@code wanted}. It reads all of it to know. */
   public static StoredBackup newest(Repository repository, Predicate<BackupId> wanted)
       throws IOException {
     var passedOver = new ArrayList<BackupId>();
-    var present = new ConcurrentHashMap<Integer, Set<String>>();
+    var isSound = new ConcurrentHashMap<Part, Boolean>();
     List<BackupId> all = repository.backups();
     for (BackupId id : all.reversed().stream().filter(wanted).toList()) {
-      BackupIndex index = repository.index(id);
-      var recipes = index == null ? null : recipesIfWhole(index, repository, present);
-      if (index != null && recipes != null) {
-        return new StoredBackup(repository, index, recipes, passedOver);
+      StoredBackup backup = open(repository, id, passedOver);
+      if (backup != null && backup.isWhole(isSound)) {
+        return backup;
       }
       passedOver.add(id);
     }
@@ -59,35 +60,53 @@ public final class StoredBackup {
                 .formatted(repository.bucket(), all.getFirst().name(), all.getLast().name()));
   }
 
-  static boolean isWhole(BackupIndex index, Repository repository) throws IOException {
-    return recipesIfWhole(index, repository, new ConcurrentHashMap<>()) != null;
+  /** One that {@link #newest} has chosen elsewhere, and so is not read twice here. */
+  public static StoredBackup named(Repository repository, BackupId id) throws IOException {
+    StoredBackup backup = open(repository, id, List.of());
+    if (backup == null) {
+      throw new IOException("%s has no whole backup %s.".formatted(repository.bucket(), id.name()));
+    }
+    return backup;
   }
 
-  private static @Nullable Map<Integer, Recipe> recipesIfWhole(
-      BackupIndex index, Repository repository, Map<Integer, Set<String>> present)
-      throws IOException {
-    var whole = new ConcurrentHashMap<Integer, Recipe>();
+  /** Null if its index or a recipe is missing or damaged. */
+  private static @Nullable StoredBackup open(
+      Repository repository, BackupId id, List<BackupId> passedOver) throws IOException {
+    BackupIndex index = repository.index(id);
+    if (index == null) {
+      return null;
+    }
+    var recipes = new ConcurrentHashMap<Integer, Recipe>();
     SideBySide.each(
         index.groups(),
         copy -> {
-          int group = copy.group();
-          if (!present.containsKey(group)) {
-            present.put(group, repository.chunkNames(group));
-          }
-          Set<String> names = requireNonNull(present.get(group));
-          Recipe recipe = repository.recipe(group, copy.recipe());
-          if (recipe != null && recipe.chunks().map(Chunk::name).allMatch(names::contains)) {
-            whole.put(group, recipe);
+          Recipe recipe = repository.recipe(copy.group(), copy.recipe());
+          if (recipe != null) {
+            recipes.put(copy.group(), recipe);
           }
         });
-    return whole.size() == index.groups().size() ? whole : null;
+    return recipes.size() == index.groups().size()
+        ? new StoredBackup(repository, index, recipes, passedOver)
+        : null;
+  }
+
+  /** {@code isSound} has what is known, so that no chunk is read again for an older backup. */
+  private boolean isWhole(Map<Part, Boolean> isSound) throws IOException {
+    var parts = new LinkedHashSet<Part>();
+    recipes.forEach((group, its) -> its.chunks().forEach(it -> parts.add(new Part(group, it))));
+    if (parts.stream().allMatch(part -> isSound.getOrDefault(part, true))) {
+      SideBySide.each(
+          parts.stream().filter(part -> !isSound.containsKey(part)).toList(),
+          part -> isSound.put(part, repository.get(part.group(), part.chunk()) != null));
+    }
+    return parts.stream().allMatch(part -> isSound.getOrDefault(part, false));
   }
 
   public BackupIndex index() {
     return index;
   }
 
-  /** The newer ones that lack something, newest first. */
+  /** The newer ones that are not whole, newest first. */
   public List<BackupId> passedOver() {
     return passedOver;
   }

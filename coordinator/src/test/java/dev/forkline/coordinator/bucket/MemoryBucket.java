@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.bucket;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,7 +20,7 @@ class MemoryBucket implements Bucket {
   }
 
   @Override
-  public byte @Nullable [] get(String key) {
+  public byte @Nullable [] get(String key) throws IOException {
     return objects.get(key);
   }
 

@@ -45,6 +45,7 @@ class RivalsTest {
             }
           },
           "mine");
+  private final List<Cleaner> cleaners = List.of(new Cleaner(), new Cleaner());
   private final List<Step> paused = new ArrayList<>();
   private final List<Accepted> promised = new ArrayList<>();
   private Standing standing = new Standing(null, 2, 0);
@@ -146,7 +147,8 @@ class RivalsTest {
       newestKept = index.id().number();
       oldestKept = Math.max(oldestKept, newestKept - seen.keep() + 1);
       promised.removeIf(it -> it.id().number() < oldestKept);
-      paused.add(() -> Cleaner.after(index.id(), seen.keep(), repository));
+      Cleaner cleaner = cleaners.get(index.id().tag() % cleaners.size());
+      paused.add(() -> cleaner.after(index, seen.keep(), 10_000, repository));
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ class UploadTest {
   private final Random random = new Random(1);
   private final MemoryBucket bucket = new MemoryBucket();
   private final Repository repository = new Repository(bucket, "mine");
+  private final Cleaner cleaner = new Cleaner();
   private @Nullable BackupIndex last;
 
   @Test
@@ -148,7 +148,6 @@ class UploadTest {
   }
 
   @Test
-  @KnownBug("MB3")
   void aBackupThatIsNoLongerWholeIsNotAmongTheKept() throws IOException {
     var files = new TestFiles(directory).add(bytes(KIB));
     backUp(files, 2);
@@ -190,8 +189,10 @@ class UploadTest {
     backUp(new TestFiles(directory).add(bytes(MIB)), 1);
     bucket.objects.values().stream().filter(it -> it.length == MIB).forEach(it -> it[999] ^= 1);
 
-    assertThatThrownBy(
-            () -> TestFiles.restored(StoredBackup.newest(repository, _ -> true), directory))
+    assertThatThrownBy(() -> StoredBackup.newest(repository, _ -> true))
+        .hasMessageContaining("no whole backup");
+    StoredBackup planned = StoredBackup.named(repository, requireNonNull(last).id());
+    assertThatThrownBy(() -> TestFiles.restored(planned, directory))
         .hasMessageContaining("is damaged");
   }
 
@@ -232,7 +233,7 @@ class UploadTest {
     BackupIndex made = files.upload(next, 2, repository);
     last = made;
     repository.publish(made);
-    Cleaner.after(made.id(), keep, repository);
+    assertThat(cleaner.after(made, keep, 10_000, repository)).isTrue();
     StoredBackup stored = StoredBackup.newest(repository, made.id()::equals);
     assertThat(TestFiles.restored(stored, directory)).isEqualTo(files.joined());
     return made.uploadedBytes();
