@@ -9,8 +9,6 @@
 | A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed. We know no further fix. |
 | During an upgrade from 0.3, other shards' guesses that follow each other [are not seen](asking-about-copies.md#what-cannot-be-asked). | It cannot be told from a true rejection. It has a marked test. |
 | A read that waits at its worker can pass `max_rate`, and an order on a pool's line can leave within a `Retry-After`. A new leader can call within one, where a copy may have caused it. | The first two are stated limits, for [these reasons](bugs/three-rare-seeds.md#why-the-first-two-stay-as-limits). |
-| A backup that somebody has damaged [still counts towards `keep`](bugs/MB3.md). | Check the older ones before deleting. **A fix is left to try.** |
-| A JWT whose `exp` is about -9.3e15 is accepted, if its issuer signs it. | Refuse it. It has no marked test. |
 | An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
 
 ## Stalls

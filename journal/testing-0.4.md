@@ -137,9 +137,9 @@ A model that had written none of it found [MA1](bugs/MA1.md) and [MA3](bugs/MA3.
 
 **Leads.**
 
-- After a restore, a cancelled workflow still shows its `notify` as in doubt. Whether a `resolve` can then send it was not tried.
-- A JWT whose `exp` is about -9.3e15 is accepted, since its milliseconds overflow.
-- `not_starter` compares names exactly, so an issuer that varies an address's case makes two people of one.
+- After a restore, a cancelled workflow still shows its `notify` as in doubt. No `resolve` can send it, which was later tried on real processes. After a cancel in the new cluster it is refused, and after one in the backup it only closes the doubt. A control with no cancel sent it. What is shown is true: the old cluster may have sent it.
+- A JWT whose `exp` is about -9.3e15 is accepted, since its milliseconds overflow. [That is mended](bugs/jwt-times-overflow.md).
+- `not_starter` compares names exactly, so an issuer that varies an address's case makes two people of one. [That is mended](bugs/starter-in-another-case.md).
 - The console, an issuer over TLS, wrong clocks, the trail's bounds, and an upgrade from 0.3 were not tried.
 
 ## Elections, regions, founding and a lost majority
@@ -159,7 +159,7 @@ A model that had written none of it found [MD1](bugs/MD1.md) and [MD2](bugs/MD2.
 
 **Leads.**
 
-- A stored definition that only an earlier release accepts may be exported in a form that `apply` refuses.
+- A stored definition that only an earlier release accepts may be exported in a form that `apply` refuses. It is: a tool of 0.3 with 499 under `end` was refused with its line and its fix, and nothing changed. That stays, since an export that mended a definition would change it, and the original file is refused too.
 - A submodule that is not checked out is an empty folder, so `--prune` deletes what it defined.
 - An export over 16 MiB is refused as one file, and `--prune` needs all of an owner's definitions in one request of that size.
 - Restores, an upgrade, holds, and a route's `prepare` beside an apply were not run.
@@ -198,7 +198,7 @@ A model that had written none of it found [MB1](bugs/MB1.md) in a restore's ques
 **Leads.**
 
 - After `--off`, or a change of the endpoint's text, the same prefix is sent everything again, though it has it. The guide now says so.
-- A chunk that is damaged in the bucket spoils each later backup that names it, and `restore` does not go on to an older one by itself.
+- A chunk that is damaged in the bucket spoils each later backup that names it, and `restore` does not go on to an older one by itself. [Both are mended](bugs/MB3.md).
 - A rehearsal that takes longer than `keep` backups can lose its backup halfway.
 - A backup pauses shared writes. What that adds to a failover, when the pause's coordinator dies, was not measured.
 - TLS, a role's credentials, full disks and expiry during an upload were not tried.
