@@ -102,7 +102,7 @@ On `b8209e68`, with three coordinators and two workers: sixteen stand-in servers
 
 - Evidence is never renewed, so a server that later begins to heed unknown parameters goes unseen.
 - A buster that changes only a number other than zero never counts against a tool.
-- Numbers from 1.4 to 3 billion count as times, and values past a reply's first 10,000 are not compared.
+- Numbers from 1.4 to 3 billion count as times. Values past a reply's first 10,000 were not compared, and [now are](bugs/heeded-buster.md).
 - Behind several caches that share nothing, a probe can miss where the plain call was kept.
 - Pages, and evidence from one region's workers used in another, were not tried.
 

@@ -15,5 +15,6 @@ Found by a tester of early GETs.
   | 1 | 61%; 88% | 59%; 85% |
 
 - **Not chosen.** Judging each probe against its own plain call with a higher bar: two hits in a row then pass. Keeping each reply's slowest call: the bar would climb for ever.
+- **Why more probes do not end it.** They could find a smaller saving, but a tool with warm buffers saves as much, and evidence must come within five runs. A cache that saves no measurable time would still pass. Only a plain call after a real change tells, and Forkline cannot change the world to find out.
 - **Left.** A cache that saves under a tenth of a call's time, or less than the line's own variation, or that others have filled with most of the probed replies. Its times and bytes are those of a tool with no cache.
-- **Tests.** `CacheEvidenceTest.equalRepliesThatAlwaysComeSoonerMayBeCopies` and the two after it.
+- **Tests.** `CacheEvidenceTest.equalRepliesThatAlwaysComeSoonerMayBeCopies` and the three after it, of which the first is marked.

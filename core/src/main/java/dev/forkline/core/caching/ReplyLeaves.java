@@ -15,12 +15,14 @@ import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /**
- * A reply's first values, by their places in it, for comparing it with others. All times count as
- * equal, since they differ whatever was asked.
+ * A reply's values, by their places in it, for comparing it with others. All times count as equal,
+ * since they differ whatever was asked. Past the first values, it keeps one sum for each column,
+ * which is a place without its indexes, so that an id in every row hides no other column.
  */
 final class ReplyLeaves {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int MAX_LEAVES = 10_000;
+  private static final int COLUMNS = 1_024;
   private static final Pattern NUMBER =
       Pattern.compile("-?\\d{1,20}(\\.\\d{1,20})?([eE][-+]?\\d{1,3})?");
 
@@ -39,12 +41,21 @@ final class ReplyLeaves {
     /** Null, false, or an empty text or object. */
     NOTHING,
 
-    OTHER
+    OTHER;
+
+    boolean isNumeric() {
+      return this == ZERO || this == NUMBER;
+    }
   }
 
   private static final Set<String> NOTHINGS = Set.of("null", "false", "");
 
-  private record Leaf(Sort sort, int hash, int hashWithoutEchoes) {}
+  private record Leaf(Sort sort, int hash, int hashWithoutEchoes) {
+    Leaf plus(Leaf other) {
+      Sort mixed = sort.isNumeric() && other.sort.isNumeric() ? Sort.NUMBER : Sort.OTHER;
+      return new Leaf(sort == other.sort ? sort : mixed, hash + other.hash, 0);
+    }
+  }
 
   /** By a hash of the place, so that a deep reply with long names takes little room. */
   private final Map<Long, Leaf> leaves;
@@ -57,48 +68,59 @@ final class ReplyLeaves {
     var leaves = new HashMap<Long, Leaf>();
     try (JsonParser parser = JSON.createParser(reply.bytes())) {
       parser.nextToken();
-      read(parser, 0, echoes, leaves);
+      read(parser, 0, 0, echoes, leaves);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return new ReplyLeaves(leaves);
   }
 
-  private static void read(JsonParser parser, long place, Echoes echoes, Map<Long, Leaf> leaves)
+  private static void read(
+      JsonParser parser, long place, long column, Echoes echoes, Map<Long, Leaf> leaves)
       throws IOException {
+    boolean isSummed = leaves.size() >= MAX_LEAVES;
+    Leaf leaf;
     if (parser.currentToken() == JsonToken.START_ARRAY) {
       int items = 0;
-      while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_ARRAY) {
-        read(parser, mix(place, items++), echoes, leaves);
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        read(parser, mix(place, items++), mix(column, 0), echoes, leaves);
       }
-      leaves.put(place, new Leaf(items == 0 ? Sort.EMPTY_LIST : Sort.LIST, items, items));
+      leaf = new Leaf(items == 0 ? Sort.EMPTY_LIST : Sort.LIST, items, items);
     } else if (parser.currentToken() == JsonToken.START_OBJECT) {
-      int before = leaves.size();
-      while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_OBJECT) {
-        long field = mix(~place, parser.currentName().hashCode());
+      leaf = new Leaf(Sort.NOTHING, 0, 0);
+      while (parser.nextToken() != JsonToken.END_OBJECT) {
+        int name = parser.currentName().hashCode();
         parser.nextToken();
-        read(parser, field, echoes, leaves);
-      }
-      if (leaves.size() == before) {
-        leaves.put(place, new Leaf(Sort.NOTHING, 0, 0));
+        read(parser, mix(~place, name), mix(~column, name), echoes, leaves);
+        leaf = null;
       }
     } else {
-      leaves.put(place, leaf(parser.getText(), echoes));
+      String text = parser.getText();
+      if (beginsAsANumber(text) && TIME.matcher(text).matches()) {
+        leaf = isSummed ? null : new Leaf(Sort.OTHER, 0, 0);
+      } else {
+        int withoutEchoes = isSummed ? 0 : echoes.removeFrom(text).hashCode();
+        leaf = new Leaf(sortOf(text), text.hashCode(), withoutEchoes);
+      }
     }
-  }
-
-  private static Leaf leaf(String text, Echoes echoes) {
-    if (TIME.matcher(text).matches()) {
-      return new Leaf(Sort.OTHER, 0, 0);
+    if (leaf != null && isSummed) {
+      var placed = new Leaf(leaf.sort(), Long.hashCode(mix(place, leaf.hash())), 0);
+      leaves.merge(-1L - Math.floorMod(column, COLUMNS), placed, Leaf::plus);
+    } else if (leaf != null) {
+      leaves.put(place, leaf);
     }
-    return new Leaf(sortOf(text), text.hashCode(), echoes.removeFrom(text).hashCode());
   }
 
   private static Sort sortOf(String text) {
-    if (NUMBER.matcher(text).matches()) {
+    if (beginsAsANumber(text) && NUMBER.matcher(text).matches()) {
       return Double.parseDouble(text) == 0 ? Sort.ZERO : Sort.NUMBER;
     }
     return NOTHINGS.contains(text) ? Sort.NOTHING : Sort.OTHER;
+  }
+
+  /** It spares most texts the patterns, since a leader reads the whole reply. */
+  private static boolean beginsAsANumber(String text) {
+    return !text.isEmpty() && (text.charAt(0) == '-' || Character.isDigit(text.charAt(0)));
   }
 
   private static long mix(long one, int other) {

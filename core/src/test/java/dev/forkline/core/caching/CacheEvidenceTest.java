@@ -163,6 +163,35 @@ class CacheEvidenceTest {
     }
   }
 
+  private static String longReply(int run, String id, String lastHits, String total) {
+    String hit = "{'id':'" + id + "','of':'s" + run + "'}";
+    return "{'hits':[" + (hit + ",").repeat(12_000) + hit + lastHits + "],'total':'" + total + "'}";
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ,{'id':'x','of':'a'} | all  |
+          ,{'id':'x','of':'b'} | all  | DIFFERENT
+          ``                   | all  | DIFFERENT
+          ,{'id':'x','of':'a'} | some | DIFFERENT
+          """)
+  void theEndOfALongReplyCountsTooWhateverNoiseItHas(
+      String lastHits, String total, @Nullable NotEarly expected) {
+    for (int run = 0; run < 3; run++) {
+      run(
+          longReply(run, "p", ",{'id':'x','of':'a'}", "all"),
+          USUAL_MILLIS,
+          reply(longReply(run, "q", lastHits, total)),
+          reply(longReply(run, "r", lastHits, total)));
+    }
+
+    assertThat(objection()).isEqualTo(expected);
+  }
+
   @Test
   void oneChangeOfTheWorldIsOutweighed() {
     run("{'sick':true}", USUAL_MILLIS, reply("{'sick':false}"));
@@ -193,6 +222,17 @@ class CacheEvidenceTest {
     }
 
     assertThat(objection()).isEqualTo(expected);
+  }
+
+  /** These are also the times and the bytes of a tool that has no cache. */
+  @Test
+  @KnownBug("LB3")
+  void soMayThoseOfASilentCacheThatSavesUnderATenth() {
+    for (int run = 0; run < 5; run++) {
+      run("'s" + run + "'", USUAL_MILLIS * 95 / 100, reply("'s" + run + "'"));
+    }
+
+    assertThat(objection()).isNotNull();
   }
 
   @Test
