@@ -18,7 +18,7 @@ Each leader notes a hash of every attempt's request: the open ones in a map, and
 
 | Question | Answer | Why |
 | --- | --- | --- |
-| Which failures? | Any rejection, and the last failure of its retries, unless that is a time-out. | Tools answer 429 and 503 to copies too. |
+| Which failures? | Any rejection, and the last failure of its retries, unless that is a time-out or [got no connection](bugs/copies-without-end.md). | Tools answer 429 and 503 to copies too. |
 | And the failures before it? | [They are asked about too](#the-refusals-before-the-last), and given back. | Otherwise one true failure after a copy's 503s is the last ([KB7](bugs/KB7.md)). |
 | Which attempts count? | Extra and lost ones, resends, and the workflow's own. For a resend, all. | A resend is later than the serial run's call, so it can meet a call that that would have missed. Such excuses end after `timeout` plus `retry_for`, since other workflows never cease. |
 | When was a copy not running? | When it failed in the same way. | Extra calls must match word for word, and be no older than the read's barrier ([VC2](bugs/VC2.md)). Others need only the same status, or two would excuse each other for ever ([RC1](bugs/RC1.md)). |

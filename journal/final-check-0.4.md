@@ -46,7 +46,7 @@ All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. In runs 7 
 | What | State |
 | --- | --- |
 | [A lost majority forgets a growth](bugs/forgotten-growth.md), and its shards stay stopped. | Open. The 500 that came with it is mended. |
-| An optional read at a tool that was down took up to 394 s, not 15 s, while a fault came about every 30 s. With no fault it took 16 s. | Open, by design: after a change of leader, [a lost copy](asking-about-copies.md) may have caused each refusal for one `timeout`, and each change begins that anew. Nothing but a `deadline` bounds the sum. |
+| An optional read at a tool that was down took up to 394 s, not 15 s, while a fault came about every 30 s. With no fault it took 16 s. | [Narrowed](bugs/copies-without-end.md) since. After a change of leader, [a lost copy](asking-about-copies.md) may have caused each refusal for one `timeout`, and each change begins that anew. Nothing but a `deadline` bounds the sum. |
 
 ## Rules that changed
 
@@ -59,7 +59,7 @@ All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. In runs 7 
 ## Leads
 
 - Run 8's V54: two replies of 2.5 s passed a time-out of 0.6 s. A worker does not count the time in which it is starved, which fits, but no stall was recorded. Repeat it on idle cores.
-- Run 8's V89: a read with 1 s of `retry_for` went on for 46 s, beside hedges and hand-overs. The product spares any failure at a server that extra calls have filled, and the rule only a 429.
+- Run 8's V89: a read with 1 s of `retry_for` went on for 46 s, beside hedges and hand-overs. The product spares any failure at a server that extra calls have filled, and the rule only a 429. The product is right: a full server answers 503 too, and [the manual](../docs/reference/limits.md) gives any failure there one minute, which no new leader renews.
 - In run 9, a restart of all five coordinators with one wrong clock held submissions for 54 s, and one without for 27 s. No rule bounds that.
 - By reading alone, no fault was found in the vote's file, the early segment, the leases without a sync, or `init`. The power cuts were of ext4 on loop devices, which keeps the order of a directory's changes.
 - No rule covers schedules and hooks, which are not built. Nor one an issuer's withdrawn key, what a backup uploads, a lost majority's locks, or a region that is lost in mid-move.

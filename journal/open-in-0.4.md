@@ -6,17 +6,16 @@
 
 | What | Next |
 | --- | --- |
-| A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed. We know no further fix. |
+| A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed, and have marked tests. Only giving up early GETs would end them. |
 | During an upgrade from 0.3, other shards' guesses that follow each other [are not seen](asking-about-copies.md#what-cannot-be-asked). | It cannot be told from a true rejection. It has a marked test. |
 | A read that waits at its worker can pass `max_rate`, and an order on a pool's line can leave within a `Retry-After`. A new leader can call within one, where a copy may have caused it. | The first two are stated limits, for [these reasons](bugs/three-rare-seeds.md#why-the-first-two-stay-as-limits). |
-| An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
 
 ## Stalls
 
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
 - After a restart of all coordinators the wait takes 90 s to recover, and under overload accepted work takes 2.3 times as long. [Both](climb.md#faults-at-the-peak-on-13-machines) are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
-- A lost majority can [forget a growth](bugs/forgotten-growth.md). Each change of leader lengthens a failing read's retries.
+- A lost majority can [forget a growth](bugs/forgotten-growth.md).
 - One `IllegalStateException: available = -1 < 0` showed at 256 MiB. Its log was not kept.
 
 ## Goals for the wait

@@ -26,6 +26,16 @@ public sealed interface Outcome {
     return this instanceof NotApplied && (equals(awaitingItsTurn()) || equals(metACache()));
   }
 
+  /** The request never left. Workers of every release say that in these words. */
+  static Outcome noConnection(String authority, String why) {
+    return new NotApplied("no connection to " + authority + ": " + why, 0, false);
+  }
+
+  /** Whether it is such a one. */
+  default boolean gotNoConnection() {
+    return this instanceof NotApplied it && it.reason().startsWith("no connection to ");
+  }
+
   /** The size of its output, if it has one. */
   default int bytes() {
     return this instanceof Succeeded success ? success.output().size() : 0;

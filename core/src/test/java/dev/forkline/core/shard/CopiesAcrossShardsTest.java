@@ -31,6 +31,7 @@ class CopiesAcrossShardsTest {
   private static final Outcome NOT_FOUND = new Outcome.Rejected("HTTP 404", false);
   private static final Outcome REFUSED = new Outcome.Unknown("HTTP 503", 0);
   private static final Outcome DOWN = new Outcome.Unknown("HTTP 502", 0);
+  private static final Outcome UNREACHED = Outcome.noConnection("logs:80", "refused");
 
   private Story asker = new Story(RUNBOOK, 0, 2);
   private final Story other = new Story(RUNBOOK, 1, 2);
@@ -564,6 +565,51 @@ class CopiesAcrossShardsTest {
     failFor(TIMEOUT_MILLIS, REFUSED);
 
     assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 15_000L);
+  }
+
+  @Test
+  void butNoCopyCanHaveRefusedAConnection() {
+    lookFor("retry_for: 15s");
+
+    assertThat(failThroughLosses(UNREACHED)).isBetween(14_900L, 25_000L);
+  }
+
+  @Test
+  void soThatWaitsForNoSilentShard() {
+    carriesMail = false;
+    lookFor("retry_for: 10s");
+
+    assertThat(failFor(60_000, UNREACHED)).isBetween(9_900L, 10_600L);
+  }
+
+  @Test
+  void theRefusalsBeforeItAreStillGivenBack() {
+    lookFor("retry_for: 10s");
+    ToWorker.Read guess = guess("b");
+    failFor(6_000, REFUSED);
+    other.end(guess, Story.success("1"));
+
+    assertThat(failFor(60_000, UNREACHED)).isBetween(9_900L, 10_600L);
+  }
+
+  /** The tool may instead have come back just in time to take each lost attempt. */
+  @Test
+  @KnownBug("copies-without-end")
+  void norDoLossesLengthenTheRetriesAtAToolThatOnlyEverRefuses() {
+    lookFor("retry_for: 15s");
+
+    assertThat(failThroughLosses(REFUSED)).isLessThan(15_000 + 2 * TIMEOUT_MILLIS);
+  }
+
+  /** Its leader is lost with a worker every few seconds, for minutes or until the read fails. */
+  private long failThroughLosses(Outcome outcome) {
+    long passed = failFor(4_000, outcome);
+    for (int loss = 0; loss < 40 && asker.status("a") == Status.RUNNING; loss++) {
+      asker.stage.losses().lost(new WorkerId("gone", "i" + loss));
+      asker.failOver();
+      passed += failFor(4_000, outcome);
+    }
+    return passed;
   }
 
   @Test

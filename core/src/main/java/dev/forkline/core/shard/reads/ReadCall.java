@@ -654,9 +654,8 @@ public final class ReadCall implements Outlook.Call {
     } else if (!retries.failedInTurn(
         failed, outcome, reason, pause, () -> hold(true).awaitedUntil(), spareMillis(), now)) {
       String error = gaveUp(pause == null ? reason : pause.reason());
-      // No reply is no refusal, and a step's own overdue attempt excuses nothing.
-      boolean isOwn =
-          failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedASerialOne();
+      // A step's own overdue attempt excuses nothing.
+      boolean isOwn = !retries.mayBeARefusal(failed, outcome) || retries.hasAbandonedASerialOne();
       suspect(failed, outcome, error, isOwn);
     }
   }

@@ -217,13 +217,18 @@ final class ReadRetries {
     if (dueAt != Alarms.NEVER) {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
     }
-    if (failed.tookMillis < limits.timeoutMillis()) { // No reply is no refusal.
+    if (mayBeARefusal(failed, outcome)) {
       if (charges == null) {
         charges = new SuspectCharges(reads, this, limits, failed.call.patientUntil(now) - now);
       }
       charges.add(failed, outcome, leftMillis - budget.retryMillis(), now);
     }
     return dueAt != Alarms.NEVER;
+  }
+
+  /** A tool refuses a copy only once it has seen the request, and silence is no refusal. */
+  boolean mayBeARefusal(ReadAttempt failed, Outcome outcome) {
+    return failed.tookMillis < limits.timeoutMillis() && !outcome.gotNoConnection();
   }
 
   /** Backs off at no charge, if the attempt was crowded out and there is time left for that. */

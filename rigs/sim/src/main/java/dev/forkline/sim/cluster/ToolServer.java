@@ -105,7 +105,7 @@ final class ToolServer {
       reply.accept(
           dice.chance(0.5)
               ? new Outcome.Unknown(about + " got 500", dice.oneOf(0, 0, 1_500))
-              : new Outcome.NotApplied(about + " got no connection", 0, false));
+              : Outcome.noConnection("its tool", about + " was refused"));
     } else if (world.strikes(Fault.TOOL_REFUSAL) || (invented && dice.chance(0.4))) {
       reply.accept(new Outcome.Rejected(about + " got 400", false));
     } else if (receipt != null && world.now() < receipt.until) {

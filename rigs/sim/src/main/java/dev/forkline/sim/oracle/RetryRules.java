@@ -61,6 +61,7 @@ record RetryRules(World world, History history) {
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
       } else if (failed.call.idempotencyKey() == null
+          && !requireNonNull(failed.outcome).gotNoConnection()
           && new CopyRules(world, history).mayHaveMetACopy(failed, next)) {
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (failed.call.idempotencyKey() != null || !mayBeCrowdedOut(failed)) {
