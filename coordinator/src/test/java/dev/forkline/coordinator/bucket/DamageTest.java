@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -131,8 +132,9 @@ class DamageTest {
       backUp(files.add(bytes(512 * KIB)), 1);
     }
     List<String> large =
-        bucket.objects.keySet().stream()
-            .filter(key -> bucket.objects.get(key).length == 512 * KIB)
+        bucket.objects.entrySet().stream()
+            .filter(object -> object.getValue().length == 512 * KIB)
+            .map(Map.Entry::getKey)
             .toList();
     read.clear();
 
