@@ -40,6 +40,7 @@ import dev.forkline.coordinator.membership.OldDiskWitnesses;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.RemovedSeeds;
 import dev.forkline.coordinator.membership.UsedTerms;
+import dev.forkline.coordinator.metadata.LastTopology;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
@@ -150,6 +151,7 @@ final class CoordinatorWiring {
   private final LeadRequests leadRequests;
   private final Mover mover;
   private final RemovedSeeds removedSeeds;
+  private final LastTopology lastTopology;
   volatile LongSupplier requestWaitMillis = () -> 0;
   private volatile boolean stopping;
   private @Nullable TokenTable admittedBy;
@@ -193,6 +195,7 @@ final class CoordinatorWiring {
     mesh = new Mesh(Contact.of(config), network, clock);
     var seeds = new Seeds(mesh, config.coordinators());
     removedSeeds = new RemovedSeeds(data.removedSeeds(), seeds);
+    lastTopology = own(new LastTopology(data.lastTopology(), mesh));
     var clusterBinding =
         new ClusterBinding(
             data.clusterBinding(),
@@ -487,6 +490,7 @@ final class CoordinatorWiring {
   private void take(Metadata copy) {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
+    lastTopology.note(copy);
     shards.expect(copy);
     shards.workers().keepKeysIn(data.digestKeys());
     shards.workers().useKeys();

@@ -97,6 +97,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("removed-seeds");
   }
 
+  Path lastTopology() {
+    return root.resolve("last-topology");
+  }
+
   Path digestKeys() {
     return root.resolve("digest-keys");
   }

@@ -12,6 +12,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Remit;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -26,21 +27,21 @@ import org.junit.jupiter.api.BeforeEach;
 /** One real store, which the stewards of a parent and a child split in two. */
 abstract class GrowthFixture extends StoreFixture {
   static final int CONSIGNMENT_BYTES = 100_000;
+  static final Program PROGRAM = new Program("triage", Json.NULL, Map.of());
 
   private final Queue<Runnable> due = new ArrayDeque<>();
   @Nullable Descent served;
   boolean pressed;
   long longestRestMillis;
   ShardStore child;
-  private Steward parentsSteward;
+  Steward parentsSteward;
   private Steward childsSteward;
 
   @BeforeEach
   void openChild() throws IOException {
     child = stores.shard(1);
     child.restore(null);
-    store.apply(
-        new Batch(List.of(new Fact.ProgramLogged(new Program("triage", Json.NULL, Map.of())))));
+    store.apply(new Batch(List.of(new Fact.ProgramLogged(PROGRAM))));
     parentsSteward = new Steward(0, 1, store, new Ports(store), CONSIGNMENT_BYTES);
     childsSteward = new Steward(1, 2, child, new Ports(child), CONSIGNMENT_BYTES);
   }
@@ -70,7 +71,15 @@ abstract class GrowthFixture extends StoreFixture {
 
   /** {@code meanwhile} runs before the stewards have done anything about it. */
   void reach(GrowthStage stage, Runnable meanwhile) {
-    var growth = new Growth(1, 1, 1, 2, stage, 0, 2, 0, null);
+    heed(new Growth(1, 1, 1, 2, stage, 0, 2, 0, null), meanwhile);
+  }
+
+  void electTheChildWith(Remit remit) {
+    child.apply(new Batch(List.of(new Fact.RemitChanged(remit))));
+    childsSteward = new Steward(1, 3, child, new Ports(child), CONSIGNMENT_BYTES);
+  }
+
+  void heed(Growth growth, Runnable meanwhile) {
     parentsSteward.heed(growth.shards(), growth);
     childsSteward.heed(growth.shards(), growth);
     meanwhile.run();

@@ -98,6 +98,13 @@ record Decision(@Nullable Update update, Verdict verdict) {
     return reshape(now, Placement.next(next, healthy, dead));
   }
 
+  /** Shards never go back to fewer, so a growth that the group has lost is taken from the nodes. */
+  static Decision recallGrowth(Metadata now, @Nullable Topology latest, ClusterClock clock) {
+    Topology next = latest == null ? now.topology() : now.topology().withGrowthOf(latest);
+    Growth growth = next.growth();
+    return reshape(now, growth == null ? next : next.with(growth.afterALoss(clock.now())));
+  }
+
   /** The wall clock of the one machine that ran the restore may have been wrong. */
   static Decision dateRestore(Metadata now, ClusterClock clock) {
     Restore restore = now.catalog().restore();

@@ -62,6 +62,7 @@ final class MetadataLeader {
   private final Absences absences;
   private final ClusterClock clock;
   private final Executor thread;
+  private final Recall recall;
   private final Leases leases = new Leases(ClusterClock.monotonicMillis());
   private final Deque<Queued> queue = new ArrayDeque<>();
   private final List<Spreading> spreading = new ArrayList<>();
@@ -98,6 +99,7 @@ final class MetadataLeader {
     this.absences = absences;
     this.clock = clock;
     this.thread = thread;
+    recall = new Recall(seeds.mesh(), ClusterClock::monotonicMillis);
     state = applied.get();
     expiry = new Queued(now -> Decision.expireToken(now, clock), new CompletableFuture<>());
     chores =
@@ -171,8 +173,17 @@ final class MetadataLeader {
     if (appending || over || state == null || queue.isEmpty()) {
       return;
     }
+    if (hasLostEntries() && !recall.askFor(state)) {
+      return; // The next call of tend() looks again.
+    }
     if (isWithheld()) {
       putFirst(new Proposal.TreatAsRestored(Eras.neededBy(Topology.METADATA, term)));
+      if (hasLostEntries()) {
+        queue.addFirst(
+            new Queued(
+                now -> Decision.recallGrowth(now, recall.latest(), clock),
+                new CompletableFuture<>()));
+      }
       putFirst(new Proposal.RaiseFormat(Formats.NEWEST));
     }
     var decided = new ArrayList<Spreading>();
@@ -221,9 +232,11 @@ final class MetadataLeader {
    * serves or leads, until it has the newest format and any restore that it needs.
    */
   private boolean isWithheld() {
-    return state != null
-        && (state.format() < Formats.OLDEST_LINKED
-            || !state.eras().cover(Eras.neededBy(Topology.METADATA, term)));
+    return state != null && (state.format() < Formats.OLDEST_LINKED || hasLostEntries());
+  }
+
+  private boolean hasLostEntries() {
+    return state != null && !state.eras().cover(Eras.neededBy(Topology.METADATA, term));
   }
 
   private static byte[] entryOf(List<byte[]> updates) {

@@ -152,6 +152,26 @@ public record Topology(
         chosenPolicy);
   }
 
+  /** Takes on the growth of a topology that followed this one, with the groups that it added. */
+  public Topology withGrowthOf(Topology later) {
+    if (later.growth == null || later.growth.equals(growth) || later.shards % shards != 0) {
+      return this;
+    }
+    Topology next = with(later.growth);
+    for (int group : later.groups.keySet()) {
+      if (!isInUse(group)) {
+        next = next.assign(group, later.group(group));
+      }
+    }
+    for (Contact contact : later.coordinators.values()) {
+      if (!coordinators.containsKey(contact.id())
+          && next.groups.values().stream().anyMatch(group -> group.isHeldBy(contact.id()))) {
+        next = next.with(contact);
+      }
+    }
+    return next;
+  }
+
   public Contact coordinator(String id) {
     return requireNonNull(coordinators.get(id));
   }

@@ -59,6 +59,9 @@ final class ShardReplica implements Machine {
       bytes = 0;
     }
     String obstacle = shards.restoreGate().obstacle(log.group(), electedIn);
+    if (obstacle == null && steward != null && shards.lacksItsCopy(log, store)) {
+      obstacle = "a copy from the shard that it was split from. If none comes, restore a backup";
+    }
     return new NodeStatus.Replica(
         log.status(),
         bytes,

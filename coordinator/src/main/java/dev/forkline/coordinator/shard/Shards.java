@@ -13,6 +13,7 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.growth.Consignment;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Headway;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
@@ -363,8 +364,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return topology != null && topology.hasSuperseded(log);
   }
 
+  /** Only a leader's store can tell. */
+  boolean lacksItsCopy(Log log, Store store) {
+    Growth growth = node.metadata().growth();
+    return growth != null && growth.hasLeftEmpty(log.group(), store.remit());
+  }
+
   StewardShell newSteward(ShardReplica replica, Log log, long term, ShardStore store) {
-    if (!node.metadata().requireTopology().isInUse(log.group())) {
+    if (!node.metadata().requireTopology().isInUse(log.group()) || lacksItsCopy(log, store)) {
       node.mesh().claim(log.group(), term); // It does not serve yet, but its parent must find it.
     }
     return new StewardShell(

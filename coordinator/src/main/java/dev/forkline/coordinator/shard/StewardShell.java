@@ -173,6 +173,10 @@ final class StewardShell implements StewardPorts {
     if (over) {
       return; // The store may have been set back while this was read from it.
     }
+    if (part.lateAmong() != null && node.format().get() < Formats.SIXTH) {
+      after(RESEND_MILLIS, () -> onAnswer.accept(false));
+      return;
+    }
     node.mesh()
         .askLeader(part.child(), CONSIGN, () -> part, 0, RESEND_MILLIS)
         .whenComplete(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param parentsTerm each of the parent's leaders copies from the start
  * @param number counts from 0, which empties the child
  * @param descent set in the last part
+ * @param lateAmong set if the parent has lost the entries of a growth that is done: the count by
+ *     its own log
  */
 @Since(Formats.FOURTH)
 public record Consignment(
@@ -21,4 +23,5 @@ public record Consignment(
     long parentsTerm,
     long number,
     List<Fact> facts,
-    @Nullable Descent descent) {}
+    @Nullable Descent descent,
+    @Since(Formats.SIXTH) @Nullable Integer lateAmong) {}

@@ -2,6 +2,7 @@ package dev.forkline.core.growth;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Remit;
 import java.util.Collection;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,41 @@ public record Growth(
 
   public Growth abandoned(String why, long now) {
     return isUnderWay() ? at(GrowthStage.ABANDONED, now, why) : this;
+  }
+
+  /**
+   * After lost entries, a copy that was delivered may no longer be its parent's. The lost entries
+   * may have begun every attempt that was left, so those are ended too.
+   */
+  public Growth afterALoss(long now) {
+    return isUnderWay()
+        ? new Growth(
+            attempt + MAX_FAILURES,
+            first,
+            from,
+            to,
+            GrowthStage.ABANDONED,
+            now,
+            founded,
+            failures,
+            "the metadata group lost a majority")
+        : this;
+  }
+
+  /** Whether a shard is in use though its log lacks its parent's copy, as only a loss leaves it. */
+  public boolean hasLeftEmpty(int shard, Remit remit) {
+    boolean isEmpty =
+        switch (remit) {
+          case Remit.Serving(var descent) -> descent == null;
+          case Remit.Filling _, Remit.Spare _ -> true;
+          case Remit.Filled _, Remit.Sealed _ -> false;
+        };
+    return isEmpty && first <= shard && shard < shards();
+  }
+
+  /** This growth's order to a parent that counts {@code own} shards still. */
+  Growth lateFor(int own) {
+    return new Growth(attempt, first, own, shards(), GrowthStage.SEALING, since, founded, 0, null);
   }
 
   private Growth at(GrowthStage next, long now, @Nullable String why) {

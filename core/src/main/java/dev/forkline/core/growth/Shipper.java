@@ -6,6 +6,7 @@ import dev.forkline.core.state.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one parent's {@link Export} to its children, for one attempt in one term. It reads on only
@@ -50,6 +51,9 @@ final class Shipper {
   private boolean stopped;
   private volatile Headway headway;
 
+  /** Set if the cluster has grown already. */
+  private @Nullable Runnable afterLateCopy;
+
   Shipper(Growth order, Descent parent, long term, Store store, StewardPorts node, long bytes) {
     this.order = order;
     this.parent = parent;
@@ -92,6 +96,12 @@ final class Shipper {
     ship();
   }
 
+  /** In place of {@link #start}, for a parent that has missed its growth and does not serve. */
+  void sendLate(Runnable onDelivered) {
+    afterLateCopy = onDelivered;
+    finish();
+  }
+
   void stop() {
     stopped = true;
   }
@@ -117,7 +127,8 @@ final class Shipper {
         Descent descent = last ? parent.ofChild(child, order.to(), term) : null;
         count.setValue(number + 1);
         unanswered++;
-        send(new Consignment(child, order.attempt(), term, number, its, descent));
+        Integer lateAmong = afterLateCopy == null ? null : Integer.valueOf(order.from());
+        send(new Consignment(child, order.attempt(), term, number, its, descent, lateAmong));
       }
     }
     onStored();
@@ -149,7 +160,7 @@ final class Shipper {
     }
     stopped = caughtUp && isLastRound;
     report(stopped);
-    node.after(restMillis(), this::ship);
+    node.after(restMillis(), stopped && afterLateCopy != null ? afterLateCopy : this::ship);
   }
 
   private long restMillis() {

@@ -10,6 +10,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its node's copy of the metadata may be of any age. So it acts only on what stays true once any
  * copy has said it: that an attempt has ended, and how.
+ *
+ * <p>After a lost majority, its log may lack a growth that is done. It then serves nothing until it
+ * has been through that growth by itself: see {@link #catchUp}.
  */
 public final class Steward {
   private static final int FACTS_PER_BATCH = 10_000;
@@ -102,7 +106,11 @@ public final class Steward {
 
   private void serve(@Nullable Descent descent) {
     Growth order = growth;
-    int own = descent != null ? descent.shards() : order != null ? order.from() : shards;
+    int own = descent != null ? descent.shards() : order != null ? order.first() : shards;
+    if (order != null && !used && shard < own && own < shards && shards % own == 0) {
+      catchUp(order.lateFor(own), orFirst(descent));
+      return;
+    }
     // Limits find their keepers by the node's count, so that must be the shard's.
     if (own != shards || shard >= shards) {
       return;
@@ -120,6 +128,18 @@ public final class Steward {
       busy = true;
       node.stopServing(() -> log(List.of(), new Remit.Sealed(order.attempt(), own, descent)));
     }
+  }
+
+  /**
+   * It may hold the only copy of what a child is to own, so it gives up nothing until each child
+   * has its part. This is no {@link #headway}, since the metadata may be at a later order.
+   */
+  private void catchUp(Growth missed, Descent descent) {
+    busy = true;
+    used = true;
+    Descent next = descent.among(missed.to());
+    new Shipper(missed, descent, term, store, node, consignmentBytes)
+        .sendLate(() -> reopen(departed(next), next));
   }
 
   private void endSeal(Remit.Sealed sealed) {
@@ -210,9 +230,10 @@ public final class Steward {
 
   /** Takes a part of its parent's copy. {@code onStored} runs if it is, or was, committed. */
   public void take(Consignment part, Runnable onStored) {
-    if (holds(part)) {
+    boolean isLate = part.lateAmong() != null;
+    if (holds(part) || (isLate && hasBegun())) {
       onStored.run();
-    } else if (!busy && isNext(part)) {
+    } else if (!busy && isNext(part) && (!isLate || isFromItsParent(part))) {
       if (term <= part.parentsTerm()) {
         // A child is its parent's successor: its calls, grants and names must all come later.
         renewTerm(part.parentsTerm());
@@ -230,6 +251,20 @@ public final class Steward {
           compare(part, filling) == 0 && part.number() < filling.consignments();
       case Remit.Serving _, Remit.Sealed _, Remit.Spare _ -> false;
     };
+  }
+
+  /** What it holds is then later than anything that a forebear could send. */
+  private boolean hasBegun() {
+    return remit instanceof Remit.Sealed
+        || (remit instanceof Remit.Serving(var descent) && descent != null);
+  }
+
+  /** A forebear that has missed several growths may know less than a nearer one. */
+  private boolean isFromItsParent(Consignment late) {
+    return growth != null
+        && growth.stage() == Growth.GrowthStage.DONE
+        && growth.attempt() == late.attempt()
+        && Objects.equals(late.lateAmong(), growth.from());
   }
 
   private boolean isNext(Consignment part) {

@@ -13,7 +13,6 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -254,7 +253,6 @@ class LostMajorityTest {
   }
 
   @Test
-  @KnownBug("forgotten-growth")
   void shardsGoOnThoughTheMetadataHasForgottenTheirGrowth() throws IOException {
     LocalCluster cluster = start(4, 2);
     forgetAGrowth(cluster);
