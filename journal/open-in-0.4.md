@@ -15,8 +15,6 @@
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
 - After a restart of all coordinators the wait takes 90 s to recover, and under overload accepted work takes 2.3 times as long. [Both](climb.md#faults-at-the-peak-on-13-machines) are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
-- A lost majority can [forget a growth](bugs/forgotten-growth.md).
-- One `IllegalStateException: available = -1 < 0` showed at 256 MiB. Its log was not kept.
 
 ## Goals for the wait
 

@@ -121,7 +121,7 @@ A model that had written none of it found [LA1](bugs/LA1.md) in locks after a lo
 
 **Leads.**
 
-- A coordinator with 256 MiB logged `IllegalStateException: available = -1 < 0` once, in a run with restarts. The text is not Forkline's, and the log was not kept.
+- A coordinator with 256 MiB logged `IllegalStateException: available = -1 < 0` once, in a run with restarts. It is [Ratis's, and harmless](bugs/available-below-zero.md).
 - `recover --disks-intact`, and a pool's waiting write at a change of leader, were only read.
 
 ## Sign-in, the audit trail and approvals
