@@ -118,24 +118,9 @@ public record ToolCall(
   }
 
   ToolCall withTool(Json other) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        other,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.tool = other;
+    return copy.build();
   }
 
   /** What is left to say of an attempt at a write that is staged. */
@@ -166,175 +151,89 @@ public record ToolCall(
   }
 
   public ToolCall refused(String why) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        why,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.refusal = why;
+    return copy.build();
   }
 
   public ToolCall wantingAge() {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        true,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.wantsAge = true;
+    return copy.build();
   }
 
   public ToolCall wantingTimes() {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        true,
-        rules,
-        resend,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.wantsTimes = true;
+    return copy.build();
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        meaning,
-        resend,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.rules = meaning;
+    return copy.build();
   }
 
   public ToolCall asResend() {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        true,
-        cutAt,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.resend = true;
+    return copy.build();
   }
 
   public ToolCall cuttingAt(long workerMillis) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        workerMillis,
-        original,
-        buster);
+    var copy = new Copy();
+    copy.cutAt = workerMillis;
+    return copy.build();
   }
 
   public ToolCall like(@Nullable CallId attempt) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        attempt,
-        buster);
+    var copy = new Copy();
+    copy.original = attempt;
+    return copy.build();
   }
 
   public ToolCall withBuster(long value) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        value);
+    var copy = new Copy();
+    copy.buster = value;
+    return copy.build();
   }
 
   @Override
   public String toString() {
     return workflow + " step " + step;
+  }
+
+  /** A copy in which some components can be replaced. */
+  private final class Copy {
+    Json tool = ToolCall.this.tool;
+    @Nullable String refusal = ToolCall.this.refusal;
+    @Nullable Boolean wantsAge = ToolCall.this.wantsAge;
+    @Nullable Boolean wantsTimes = ToolCall.this.wantsTimes;
+    @Nullable Integer rules = ToolCall.this.rules;
+    @Nullable Boolean resend = ToolCall.this.resend;
+    @Nullable Long cutAt = ToolCall.this.cutAt;
+    @Nullable CallId original = ToolCall.this.original;
+    @Nullable Long buster = ToolCall.this.buster;
+
+    ToolCall build() {
+      return new ToolCall(
+          id,
+          workflow,
+          step,
+          tool,
+          args,
+          speculative,
+          idempotencyKey,
+          traceParent,
+          overdueMillis,
+          refusal,
+          wantsAge,
+          wantsTimes,
+          rules,
+          resend,
+          cutAt,
+          original,
+          buster);
+    }
   }
 }

@@ -221,25 +221,9 @@ public record Progress(
   }
 
   public Progress withUndoing(Undoing next) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        next,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.undoing = next;
+    return copy.build();
   }
 
   public boolean wasCancelled() {
@@ -270,69 +254,21 @@ public record Progress(
   }
 
   public Progress withPhase(Phase next) {
-    return new Progress(
-        request,
-        committed,
-        next,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.phase = next;
+    return copy.build();
   }
 
   public Progress withItems(List<StepRecord> finished) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        finished,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.items = finished;
+    return copy.build();
   }
 
   public Progress withClearedFor(@Nullable String restore) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        restore,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.clearedFor = restore;
+    return copy.build();
   }
 
   public TurnState turn() {
@@ -390,91 +326,27 @@ public record Progress(
   }
 
   public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carried,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.carriedDoubts = carried;
+    return copy.build();
   }
 
   public Progress withOwedNotice(@Nullable OwedNotice owed) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owed,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.owedNotice = owed;
+    return copy.build();
   }
 
   public Progress withPauses(@Nullable List<RequestPause> running) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        running,
-        members,
-        undoing,
-        lock,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.pauses = running;
+    return copy.build();
   }
 
   public Progress withLock(LockStanding next) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        next,
-        signals,
-        passed);
+    var copy = new Copy();
+    copy.lock = next;
+    return copy.build();
   }
 
   /** The index in its runbook of the step whose turn it is. */
@@ -522,25 +394,9 @@ public record Progress(
   }
 
   public Progress withSignals(@Nullable List<KeptSignal> all) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses,
-        members,
-        undoing,
-        lock,
-        all,
-        passed);
+    var copy = new Copy();
+    copy.signals = all;
+    return copy.build();
   }
 
   /** With each signal's body replaced. */
@@ -581,5 +437,40 @@ public record Progress(
       case Phase.Doubting _ -> Status.IN_DOUBT;
       case Phase.Ended ended -> ended.status();
     };
+  }
+
+  /** A copy in which some components can be replaced. */
+  private final class Copy {
+    Phase phase = Progress.this.phase;
+    List<StepRecord> items = Progress.this.items;
+    @Nullable String clearedFor = Progress.this.clearedFor;
+    @Nullable List<CarriedDoubt> carriedDoubts = Progress.this.carriedDoubts;
+    @Nullable OwedNotice owedNotice = Progress.this.owedNotice;
+    @Nullable List<RequestPause> pauses = Progress.this.pauses;
+    @Nullable Undoing undoing = Progress.this.undoing;
+    @Nullable LockStanding lock = Progress.this.lock;
+    @Nullable List<KeptSignal> signals = Progress.this.signals;
+
+    Progress build() {
+      return new Progress(
+          request,
+          committed,
+          phase,
+          items,
+          stop,
+          numbering,
+          clearedFor,
+          retries,
+          round,
+          carriedDoubts,
+          owedNotice,
+          keyWait,
+          pauses,
+          members,
+          undoing,
+          lock,
+          signals,
+          passed);
+    }
   }
 }

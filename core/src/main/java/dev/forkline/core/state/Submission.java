@@ -165,98 +165,60 @@ public record Submission(
     }
     boolean linked = definition.readsUrl() && !publicUrl.isEmpty();
     String own = linked ? publicUrl + "/#/" + key.namespace() + "/workflows/" : null;
-    return new Submission(
-        key,
-        nonce,
-        runbook,
-        program,
-        input,
-        mode,
-        dryRun,
-        startedAt,
-        by,
-        traceParent,
-        resumedFrom,
-        ticket,
-        priority,
-        preparedAt,
-        origin,
-        rules,
-        labels,
-        version,
-        resumed == null ? own : resumed.pages,
-        resumed != null && definition.barsStarters() ? resumed.starters() : null);
+    var copy = new Copy();
+    copy.pages = resumed == null ? own : resumed.pages;
+    copy.earlierStarters = resumed != null && definition.barsStarters() ? resumed.starters() : null;
+    return copy.build();
   }
 
   public Submission withInput(Json value) {
-    return new Submission(
-        key,
-        nonce,
-        runbook,
-        program,
-        value,
-        mode,
-        dryRun,
-        startedAt,
-        by,
-        traceParent,
-        resumedFrom,
-        ticket,
-        priority,
-        preparedAt,
-        origin,
-        rules,
-        labels,
-        version,
-        pages,
-        earlierStarters);
+    var copy = new Copy();
+    copy.input = value;
+    return copy.build();
   }
 
   private Submission withOrigin(Origin seen) {
-    return new Submission(
-        key,
-        nonce,
-        runbook,
-        program,
-        input,
-        mode,
-        dryRun,
-        startedAt,
-        by,
-        traceParent,
-        resumedFrom,
-        ticket,
-        priority,
-        preparedAt,
-        seen,
-        rules,
-        labels,
-        version,
-        pages,
-        earlierStarters);
+    var copy = new Copy();
+    copy.origin = seen;
+    return copy.build();
   }
 
   public Submission withRules(@Nullable Integer meaning) {
-    return new Submission(
-        key,
-        nonce,
-        runbook,
-        program,
-        input,
-        mode,
-        dryRun,
-        startedAt,
-        by,
-        traceParent,
-        resumedFrom,
-        ticket,
-        priority,
-        preparedAt,
-        origin,
-        meaning,
-        labels,
-        version,
-        pages,
-        earlierStarters);
+    var copy = new Copy();
+    copy.rules = meaning;
+    return copy.build();
+  }
+
+  /** A copy in which some components can be replaced. */
+  private final class Copy {
+    Json input = Submission.this.input;
+    @Nullable Origin origin = Submission.this.origin;
+    @Nullable Integer rules = Submission.this.rules;
+    @Nullable String pages = Submission.this.pages;
+    @Nullable List<String> earlierStarters = Submission.this.earlierStarters;
+
+    Submission build() {
+      return new Submission(
+          key,
+          nonce,
+          runbook,
+          program,
+          input,
+          mode,
+          dryRun,
+          startedAt,
+          by,
+          traceParent,
+          resumedFrom,
+          ticket,
+          priority,
+          preparedAt,
+          origin,
+          rules,
+          labels,
+          version,
+          pages,
+          earlierStarters);
+    }
   }
 }
