@@ -1,6 +1,9 @@
 package dev.forkline.e2e;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -9,6 +12,8 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.forkline.runbook.scope.Scope;
+import dev.forkline.runbook.scope.Use;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +22,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -63,6 +69,34 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("dev.forkline.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  /** Evaluating a step must not come to rest on advice, or on guesses about unknown values. */
+  @Test
+  void stepsAreEvaluatedWithoutLintOrTheCheckOfOutputs() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            Stream.of("expression", "document", "tool", "layout", "scope", "model", "call")
+                .map(name -> "dev.forkline.runbook." + name)
+                .toArray(String[]::new))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("dev.forkline.runbook.lint", "dev.forkline.runbook.resolve")
+        .check(PRODUCT);
+  }
+
+  /** The rest is public only for the other packages of {@code runbook}. */
+  @Test
+  void otherModulesSeeAScopeButNotHowItIsWorkedOut() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.forkline.runbook..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.forkline.runbook.scope")
+                .and(not(belongToAnyOf(Scope.class, Use.class))))
+        .check(PRODUCT);
   }
 
   @Test

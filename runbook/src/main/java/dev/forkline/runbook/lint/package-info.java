@@ -1,7 +1,4 @@
-/**
- * Finds what is wrong or suspect in a definition that can be read. It runs when one is validated or
- * applied, and never in a workflow.
- */
+/** Finds what is wrong or suspect in a definition that can be read. It evaluates no step. */
 @NullMarked
 package dev.forkline.runbook.lint;
 
