@@ -1,6 +1,5 @@
 package dev.forkline.runbook.lint;
 
-
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Wording;
 import dev.forkline.runbook.arguments.UnusedArgs;
