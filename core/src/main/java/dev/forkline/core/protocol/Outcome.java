@@ -2,7 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
-import dev.forkline.core.state.OlderTexts;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,7 @@ public sealed interface Outcome {
 
     /** By a 409 or a 422, a tool may say that it knows the key for another request. */
     public boolean mayBeAboutItsKey() {
-      return conflict || (status != null ? status == 422 : OlderTexts.sayUnprocessable(reason));
+      return conflict || (status != null ? status == 422 : Migrations.saysUnprocessable(reason));
     }
   }
 

@@ -108,7 +108,7 @@ public sealed interface Phase {
 
     /** Whether a resume could repeat a write. */
     public boolean hidesWrites() {
-      return unrecorded != null ? unrecorded : OlderTexts.sayUnrecorded(error);
+      return unrecorded != null ? unrecorded : Migrations.saysUnrecorded(error);
     }
 
     public Ended withOutput(@Nullable Json result) {

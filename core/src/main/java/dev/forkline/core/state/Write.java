@@ -139,7 +139,7 @@ public record Write(Order order, State state) {
    *
    * <p>{@code senders} and the four flags {@code maybeApplied}, {@code doubted}, {@code
    * firstToLeave} and {@code answeredLate} only sum up {@code history}, which is how release 0.3
-   * stores it. {@link OlderWrites} alone reads the flags.
+   * stores it. {@link Migrations} alone reads the flags.
    *
    * @param attempts how many there have been. It only grows, since a resolve names one by number.
    * @param senders the intents of the open attempts
@@ -202,7 +202,7 @@ public record Write(Order order, State state) {
 
     /** Its attempts, whichever format has logged them. */
     public WriteAttempts tries() {
-      return history != null ? history : OlderWrites.attemptsOf(this);
+      return history != null ? history : Migrations.attemptsOf(this);
     }
 
     public State with(int newRevision, @Nullable WriteAttempts newHistory) {
@@ -279,10 +279,6 @@ public record Write(Order order, State state) {
         implements Stage {
       public Due(long at, String reason) {
         this(at, reason, null);
-      }
-
-      boolean followsAnUnsent() {
-        return unsent != null ? unsent : OlderTexts.sayNotSent(reason);
       }
     }
 

@@ -6,7 +6,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.OlderTexts;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +85,7 @@ class ResumeTest {
   @Test
   void anErrorsWordsKeepItFromResumingOnlyIfTheThirdFormatStoredThem() {
     var story = new Story("steps: [{id: act, tool: page}]");
-    var lookalike = new Outcome.Rejected("404" + OlderTexts.UNRECORDED, false);
+    var lookalike = new Outcome.Rejected("404" + Migrations.UNRECORDED, false);
     story.underFormat(
         Formats.THIRD,
         () -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Migrations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class FiringRule {
           : known.lastingUntil(Math.max(known.until(), firedAt), now);
     }
     long end = reach(known, startsAt, now);
-    if (justHeard || (seenAt != null && seenAt <= lastSeenBy(known, end))) {
+    if (justHeard || (seenAt != null && seenAt <= Migrations.lastSeenBy(known, end))) {
       // Even a late copy shows that a firing which has had no workflow is owed one.
       return known.response() == null && !mayDisplace ? known : null;
     }
@@ -108,11 +109,6 @@ final class FiringRule {
   /** A wrong clock's time can be set against another of that clock, but swallows no right one. */
   private static boolean comparable(long time, long heardAt, long other, long now) {
     return !isAhead(time, heardAt) || isAhead(other, now);
-  }
-
-  /** An end of the third format may be as early as the firing's start. */
-  private static long lastSeenBy(Firing ended, long end) {
-    return ended.endsAt() == null ? Math.max(end, ended.lastHeardAt()) : end;
   }
 
   private static boolean isAhead(long time, long now) {

@@ -8,6 +8,7 @@ import dev.forkline.core.shard.term.PendingFacts;
 import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.runbook.key.KeyBasis;
 import dev.forkline.runbook.model.Runbook;
@@ -90,7 +91,7 @@ public final class OlderKeys {
 
   /** Whether this resume could make an older key, although nobody asks about those any more. */
   public static boolean isTooLateFor(Context context, Request.Inherit resume) {
-    if (resume.from().rules() != null
+    if (!Migrations.hasFirstRules(resume.from())
         || !(haveEnded(context) || context.store.haveOlderResumesEnded())) {
       return false;
     }

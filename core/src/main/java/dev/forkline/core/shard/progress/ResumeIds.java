@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.progress;
 
 import dev.forkline.core.shard.term.Digests;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Submission;
 
 /** The ids of resumed workflows. Each follows from that of the workflow that failed. */
@@ -32,7 +33,7 @@ public final class ResumeIds {
   /** Whether its {@code workflow} is that of a resume, as an earlier release made them. */
   public static boolean seesAResume(Submission it) {
     return it.resumedFrom() != null
-        && it.rules() == null
+        && Migrations.hasFirstRules(it)
         && ConfirmedValues.originOf(it).id().matches(".+" + MARK + "\\d+");
   }
 }

@@ -10,7 +10,7 @@ import dev.forkline.core.shard.progress.ResumeIds;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.RunParts;
 import dev.forkline.core.shard.writes.WriteDriver;
-import dev.forkline.core.state.OlderTexts;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
@@ -68,7 +68,7 @@ final class Resumption {
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
     if (progress.stop() != null
         && !steps.isEmpty()
-        && OlderTexts.sayCutShort(from, steps.getLast())) {
+        && Migrations.wasCutShort(from, steps.getLast())) {
       return ClientRequests.conflict(
           "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
               .formatted(steps.getLast().id()));

@@ -14,6 +14,7 @@ import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.LockStanding;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
@@ -279,10 +280,11 @@ public final class Runs {
 
   /** Whether one of them reads its expressions by the rules of release 0.1. */
   public boolean hasOlderWorkflows() {
-    return live.values().stream().anyMatch(run -> run.prefix().submission().rules() == null)
+    return live.values().stream()
+            .anyMatch(run -> Migrations.hasFirstRules(run.prefix().submission()))
         || parked.keySet().stream()
             .map(context.store::submission)
-            .anyMatch(submission -> submission != null && submission.rules() == null);
+            .anyMatch(submission -> submission != null && Migrations.hasFirstRules(submission));
   }
 
   public void forEach(Consumer<Run> action) {

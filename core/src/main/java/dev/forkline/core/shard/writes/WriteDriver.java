@@ -25,6 +25,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.SharedKey;
@@ -360,7 +361,7 @@ public final class WriteDriver {
     // Old rules allow a worker of any release.
     return tool().deduplicatesMillis() > 0
         && (!bytesMayVary() || state.original() != null)
-        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
+        && !(Migrations.hasFirstRules(order()) && tool().isSentDifferentlyByOlderWorkers());
   }
 
   /** A worker reads a secret anew for each attempt, and a pool may have workers of two releases. */
@@ -871,7 +872,7 @@ public final class WriteDriver {
                       state.resolved(),
                       at,
                       madeBeforeRestore(),
-                      machine().earliestAppliedBy(order().rules() == null),
+                      machine().earliestAppliedBy(Migrations.hasFirstRules(order())),
                       notBefore,
                       settledBy));
         };

@@ -12,8 +12,7 @@ import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
-import dev.forkline.core.state.OlderTexts;
-import dev.forkline.core.state.OlderWrites;
+import dev.forkline.core.state.Migrations;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Write;
@@ -130,7 +129,7 @@ final class WriteMachine {
         stage,
         count,
         attempts.equals(before.history()) ? before.senders() : attempts.senders(),
-        OlderWrites.maybeApplied(attempts),
+        Migrations.maybeApplied(attempts),
         attempts.haveCaveat(),
         halted,
         detached,
@@ -141,9 +140,9 @@ final class WriteMachine {
         clearedFor,
         lastSentAt,
         original,
-        OlderWrites.firstToLeave(attempts, count),
+        Migrations.firstToLeave(attempts, count),
         digest,
-        OlderWrites.answeredLate(attempts),
+        Migrations.answeredLate(attempts),
         attempts,
         unloggedSender);
   }
@@ -440,7 +439,7 @@ final class WriteMachine {
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when attempts.allow(RESEND) -> {
         note(call, attempt -> attempt.ended(Result.NOT_SENT, saidBy));
-        sendAt(now, OlderTexts.NOT_SENT, true);
+        sendAt(now, Migrations.NOT_SENT, true);
       }
       case Outcome.NotSent() -> sendAt(now, NOT_RESENT);
       case Outcome.Rejected rejection -> onRejected(call, rejection, current, now);
@@ -663,7 +662,7 @@ final class WriteMachine {
     if (restore != null && firstAt <= restore.at() && (resolved == null || !isCleared())) {
       return restore.at();
     }
-    return OlderWrites.sentBy(before, usableWindowMillis());
+    return Migrations.sentBy(before, usableWindowMillis());
   }
 
   /** Whether it is in doubt about attempts that an earlier format released. */

@@ -6,18 +6,27 @@ import dev.forkline.core.state.WriteAttempt.Witness;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats 1 to 5 store flags in place of a write's attempts. This is the way from the flags to a
- * list that leads to the same decisions, and back. No other code reads the flags.
+ * What the records of older formats mean today. They are never rewritten, since a log or a backup
+ * of any release may be opened, so each is translated as it is read. The texts here are those that
+ * were stored, whatever today's messages say, and count only where a record has no component for
+ * the fact.
  */
-public final class OlderWrites {
-  private OlderWrites() {}
+public final class Migrations {
+  public static final String UNRECORDED = "; its next step may have made writes that are not shown";
+  public static final String NOT_SENT = "its worker did not send it";
 
-  /** One entry for all that have ended, and then those that are open. */
-  public static WriteAttempts attemptsOf(Write.State state) {
+  private Migrations() {}
+
+  /**
+   * Formats 1 to 5 store flags in place of a write's attempts, and no other code reads those. This
+   * list leads to the same decisions. It has one entry for all that have ended, and then those that
+   * are open.
+   */
+  static WriteAttempts attemptsOf(Write.State state) {
     if (state.attempts() == 0 && !(state.stage() instanceof Write.Stage.Applied)) {
       return WriteAttempts.NONE;
     }
-    boolean unsent = state.stage() instanceof Write.Stage.Due due && due.followsAnUnsent();
+    boolean unsent = state.stage() instanceof Write.Stage.Due due && followsAnUnsent(due);
     boolean first = state.attempts() == 1 || state.firstToLeave() != null;
     boolean noneLeft = state.firstAt() == 0 || (first && (unsent || !state.senders().isEmpty()));
     Result result =
@@ -39,6 +48,12 @@ public final class OlderWrites {
     return attempts;
   }
 
+  private static boolean followsAnUnsent(Write.Stage.Due due) {
+    Boolean unsent = due.unsent();
+    return unsent != null ? unsent : due.reason().equals(NOT_SENT);
+  }
+
+  /** This and the next two give the flags back, for release 0.3 to read. */
   public static boolean maybeApplied(WriteAttempts attempts) {
     return attempts.any(attempt -> attempt.result() == Result.UNKNOWN);
   }
@@ -73,5 +88,36 @@ public final class OlderWrites {
       return Long.MAX_VALUE;
     }
     return state.attempts() == 1 ? state.firstAt() : state.firstAt() + windowMillis;
+  }
+
+  /** Before format 6, only its reason tells that a rejection had the status 422. */
+  public static boolean saysUnprocessable(String reason) {
+    return reason.startsWith("HTTP 422");
+  }
+
+  /** Whether the error of an older ending says that a resume could repeat a write. */
+  static boolean saysUnrecorded(@Nullable String error) {
+    return error != null && error.endsWith(UNRECORDED);
+  }
+
+  /** Whether it has the rules of release 0.1: those of formats 1 and 2, which stored none. */
+  public static boolean hasFirstRules(Submission workflow) {
+    return workflow.rules() == null;
+  }
+
+  public static boolean hasFirstRules(Write.Order write) {
+    return write.rules() == null;
+  }
+
+  /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */
+  public static boolean wasCutShort(Submission workflow, StepRecord step) {
+    return hasFirstRules(workflow)
+        && step.error() != null
+        && step.error().endsWith(" items: it was stopped");
+  }
+
+  /** An end of the third format may be as early as the firing's start. */
+  public static long lastSeenBy(Firing ended, long end) {
+    return ended.endsAt() == null ? Math.max(end, ended.lastHeardAt()) : end;
   }
 }
