@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's side of each worker's {@code Itinerary}. It directs its own workers to the
+ * The coordinator's side of each worker's {@code LinkPlan}. It directs its own workers to the
  * leaders that need them, and has its peers do the same for this node.
  */
 public final class WorkerSubset {

@@ -22,7 +22,7 @@ public final class Comparison {
   final ReplyLeaves plain;
   final long startedAt;
   private final long buster;
-  private final Echoes echoes;
+  private final EchoedArgs echoes;
   private final long plainMillis;
   private @Nullable ReplyLeaves first;
   private long firstMillis;
@@ -38,7 +38,7 @@ public final class Comparison {
     this.namespace = namespace;
     this.tool = tool;
     this.buster = buster;
-    echoes = new Echoes(args);
+    echoes = new EchoedArgs(args);
     plain = ReplyLeaves.of(reply, echoes);
     plainMillis = tookMillis;
     startedAt = now;

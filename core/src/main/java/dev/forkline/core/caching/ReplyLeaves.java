@@ -64,7 +64,7 @@ final class ReplyLeaves {
     this.leaves = leaves;
   }
 
-  static ReplyLeaves of(Json reply, Echoes echoes) {
+  static ReplyLeaves of(Json reply, EchoedArgs echoes) {
     var leaves = new HashMap<Long, Leaf>();
     try (JsonParser parser = JSON.createParser(reply.bytes())) {
       parser.nextToken();
@@ -76,7 +76,7 @@ final class ReplyLeaves {
   }
 
   private static void read(
-      JsonParser parser, long place, long column, Echoes echoes, Map<Long, Leaf> leaves)
+      JsonParser parser, long place, long column, EchoedArgs echoes, Map<Long, Leaf> leaves)
       throws IOException {
     boolean isSummed = leaves.size() >= MAX_LEAVES;
     Leaf leaf;

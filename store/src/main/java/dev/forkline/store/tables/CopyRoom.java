@@ -3,8 +3,8 @@ package dev.forkline.store.tables;
 import java.util.function.LongSupplier;
 
 /**
- * How much a node's {@code Thinning}s may copy. A file that a snapshot links to stays on the disk
- * beside its copy, until that shard's next snapshot.
+ * How much a node's compactions may copy. A file that a snapshot links to stays on the disk beside
+ * its copy, until that shard's next snapshot.
  */
 public final class CopyRoom {
   /** With their copies, the stores stay within so much of the budget. */

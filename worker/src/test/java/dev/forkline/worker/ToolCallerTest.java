@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that are made with the test's own clock and environment. */
 @Timeout(120)
-class CallerTest {
+class ToolCallerTest {
   private static final long SEND_BY = 4_000;
   private static final String SQUID = "X-Squid-Error: ERR_ACCESS_DENIED 0";
 
@@ -58,7 +58,7 @@ class CallerTest {
 
   private volatile String proxyHeader = "Server: any";
 
-  CallerTest() throws IOException {}
+  ToolCallerTest() throws IOException {}
 
   private ToolCaller caller(Map<String, String> environment) {
     EventLoop loop = network.bootstrap().config().group().next();

@@ -12,13 +12,13 @@ import java.util.stream.StreamSupport;
 /**
  * Finds a call's arguments in its reply, which can repeat them whether or not it found anything.
  */
-final class Echoes {
+final class EchoedArgs {
   private static final int MAX_VALUES = 32;
   private static final int MAX_CHARS = 1_024;
 
   private final Pattern values;
 
-  Echoes(Json args) {
+  EchoedArgs(Json args) {
     Iterable<JsonNode> nodes = Traverser.<JsonNode>forTree(node -> node).breadthFirst(args.tree());
     String any =
         StreamSupport.stream(nodes.spliterator(), false)
