@@ -10,5 +10,5 @@ Found by the tester of the fix of [RE3](RE3.md).
 - **No more such copies.** From format 5 on, such a receipt names its key, and goes only where that does. `GrowthFactsTest#aReceiptThatNamesItsKeyGoesOnlyWhereThatDoes` and the simulator check that.
 - **Older receipts.** Such a record looks the same whether its name is the hash of a key, or that of a forgotten key and its holder. To leave it out of the wrong child would repeat a write, so every child still gets it. Each node now sums those copies for its own shards first, and abandons the growth if they would pass a twentieth of its budget, which the advised disk has to spare. `GrowthFactsTest#theCopiesOfOlderReceiptsMustFitTheAdvisedDisk` checks that sum, and the next test compares it with the files.
 - **Not chosen.** Charging the copies to the budget, which pushes history out. And asking another shard for a displaced receipt, which would put a new message on the path of writes.
-- **With the fix taken out.** Three cases of `GrowthFactsTest` fail without the sum of the older receipts. No test ran the abandonment, so `NurseryTest` is new, and fails without it. The earlier parts of the fix were not taken out.
+- **With the fix taken out.** Three cases of `GrowthFactsTest` fail without the sum of the older receipts. No test ran the abandonment, so `NewShardFounderTest` is new, and fails without it. The earlier parts of the fix were not taken out.
 - **Cost.** One compaction of each parent's index, on a node that is over its budget. A growth reads all receipts once more, and may have to wait for older ones to expire.

@@ -18,7 +18,7 @@ import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
-import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.coordinator.workers.ReplyPacing;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -260,7 +260,7 @@ public interface Coordinator extends AutoCloseable {
   List<ToolStatistics> toolStatistics();
 
   /** How much this node asks of its workers, and who waits for that. */
-  ReplyIntake intake();
+  ReplyPacing intake();
 
   /** Lets pools' workers in, and knows where all of them are linked. */
   Pools pools();

@@ -1,8 +1,8 @@
 package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.admission.AdmissionController;
+import dev.forkline.coordinator.admission.DelayTolerance;
 import dev.forkline.coordinator.admission.Gauges;
-import dev.forkline.coordinator.admission.Leeway;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.BackupTimer;
@@ -24,7 +24,7 @@ import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.OlderSeeds;
 import dev.forkline.coordinator.format.Upgrade;
 import dev.forkline.coordinator.growing.Grower;
-import dev.forkline.coordinator.growing.Nursery;
+import dev.forkline.coordinator.growing.NewShardFounder;
 import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.learning.LessonHomes;
 import dev.forkline.coordinator.learning.Lessons;
@@ -64,7 +64,7 @@ import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.sharing.SharingMail;
 import dev.forkline.coordinator.status.DataSize;
 import dev.forkline.coordinator.status.NodeStatus;
-import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.coordinator.workers.ReplyPacing;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
@@ -132,7 +132,7 @@ final class CoordinatorWiring {
   final Mesh mesh;
   final MetadataCopy metadata;
   final AdmissionController admission;
-  private final Leeway leeway = new Leeway();
+  private final DelayTolerance tolerance = new DelayTolerance();
   private final QuotaKeeper quotas;
   final Speculator speculator;
   final Limiter limiter;
@@ -380,8 +380,8 @@ final class CoordinatorWiring {
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Grower.EVERY_MILLIS, grower::check);
     pulse.every(
-        Nursery.EVERY_MILLIS,
-        new Nursery(mesh, host, metadata, data.root().toFile(), stores)::check);
+        NewShardFounder.EVERY_MILLIS,
+        new NewShardFounder(mesh, host, metadata, data.root().toFile(), stores)::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(LeadRequests.EVERY_MILLIS, () -> leadRequests.check(hasCaughtUpToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
@@ -404,13 +404,13 @@ final class CoordinatorWiring {
             shards.workers().lateMillis(),
             shards.liveWorkflows(),
             health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
-    leeway.read(health.finding().vitals().machineShare(), ClusterClock.monotonicMillis());
-    health.take(load, leeway.isCompiling() && !admission.hasLasted());
-    admission.bear(leeway.times(admission.hasLasted()));
+    tolerance.read(health.finding().vitals().machineShare(), ClusterClock.monotonicMillis());
+    health.take(load, tolerance.isCompiling() && !admission.hasLasted());
+    admission.bear(tolerance.times(admission.hasLasted()));
     admission.read(load, health.excusesDelay());
   }
 
-  ReplyIntake intake() {
+  ReplyPacing intake() {
     return shards.workers().intake();
   }
 

@@ -21,7 +21,7 @@ import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
 import dev.forkline.coordinator.status.Survival;
-import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.coordinator.workers.ReplyPacing;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -263,7 +263,7 @@ final class RunningCoordinator implements Coordinator {
   }
 
   @Override
-  public ReplyIntake intake() {
+  public ReplyPacing intake() {
     return parts.intake();
   }
 

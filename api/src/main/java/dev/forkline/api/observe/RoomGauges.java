@@ -2,7 +2,7 @@ package dev.forkline.api.observe;
 
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.memory.MemoryPlan;
-import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.coordinator.workers.ReplyPacing;
 import dev.forkline.core.room.MemoryShare;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 final class RoomGauges {
   private RoomGauges() {}
 
-  static void register(ReplyIntake intake, PrometheusRegistry registry) {
+  static void register(ReplyPacing intake, PrometheusRegistry registry) {
     GaugeWithCallback.builder()
         .name("forkline_read_room_used_ratio")
         .help("The share of their room that reads hold, from their orders until their commits.")

@@ -46,7 +46,7 @@ public final class AdmissionController implements Admission {
       boolean guessing,
       boolean passing,
       boolean hasLasted,
-      double leeway,
+      double tolerance,
       double seconds) {}
 
   public final LeftWrites leftWrites =
@@ -61,7 +61,7 @@ public final class AdmissionController implements Admission {
   /** When it stopped all guessing, unless that has wholly resumed since. */
   private long overloadedAt = Long.MAX_VALUE;
 
-  private volatile double leeway = 1;
+  private volatile double tolerance = 1;
   private volatile Load load = Load.NONE;
   private volatile ToLongFunction<String> bulkQueuedMillis = _ -> 0;
   private volatile double guessing = 1;
@@ -103,7 +103,7 @@ public final class AdmissionController implements Admission {
             guessing > 0,
             passing,
             hasLasted(),
-            leeway,
+            tolerance,
             seconds);
     int few = FEW_WORKFLOWS / (next.isLight() ? 1 : Math.max(1, active));
     boolean holding = false;
@@ -134,9 +134,9 @@ public final class AdmissionController implements Admission {
     return readAt - EXCUSED_MILLIS > overloadedAt;
   }
 
-  /** Sets the {@link Leeway} of the next readings. The thread that reads calls it. */
+  /** Sets the {@link DelayTolerance} of the next readings. The thread that reads calls it. */
   public void bear(double timesTheUsualDelay) {
-    leeway = timesTheUsualDelay;
+    tolerance = timesTheUsualDelay;
   }
 
   /** Moves the share that is allowed of something that the node can do without. */
@@ -289,7 +289,7 @@ public final class AdmissionController implements Admission {
 
   /** Whether work that can wait should give way, while workflows meet this delay. */
   public boolean isPressedBy(long delayMillis) {
-    return isStrained() || delayMillis >= leeway * BEARABLE_MILLIS / 4;
+    return isStrained() || delayMillis >= tolerance * BEARABLE_MILLIS / 4;
   }
 
   /** Why the node refuses some new workflows for want of room, or null. */

@@ -124,10 +124,10 @@ final class TenantUsage {
     // Beside quick calls, a longer delay would be most of what a workflow waits.
     delayMillis = Math.max(own, node.latestMillis());
     double slowness = Math.clamp(meanToolMillis() / QUICK_CALL_MILLIS - 1, 0, 1);
-    double leeway = Math.pow(node.leeway(), slowness);
+    double tolerance = Math.pow(node.tolerance(), slowness);
     double ownLasting = ownWait.with(own);
-    double latest = Math.max(own, blame * node.latestMillis()) / leeway;
-    double lasting = Math.max(ownLasting, blame * node.lastingMillis()) / leeway;
+    double latest = Math.max(own, blame * node.latestMillis()) / tolerance;
+    double lasting = Math.max(ownLasting, blame * node.lastingMillis()) / tolerance;
     nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
     double count = Math.max(1, count());
     quietSeconds += node.seconds();
@@ -137,7 +137,7 @@ final class TenantUsage {
         && (node.hasLasted() || (!node.passing() && inherited < SETTLED_SHARE * count))) {
       if (Math.min(latest, previous) > surgeMillis() && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
-      } else if ((node.guessing() ? ownLasting / leeway : lasting)
+      } else if ((node.guessing() ? ownLasting / tolerance : lasting)
           > AdmissionController.BEARABLE_MILLIS) {
         limit = SLACK * count;
       }

@@ -65,7 +65,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final KeyMail keyMail =
       new KeyMail(tell -> post(tell.shard(), new Event.Told(tell.message())));
   private final AtomicInteger leaders = new AtomicInteger();
-  private final Heirs heirs = new Heirs();
+  private final SplitShards splitShards = new SplitShards();
   private final LeaderThreads threads;
   private final SideThreads side;
   private final RestoreGate restoreGate;
@@ -259,7 +259,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   /** The leaders here, of a shard and of those that were split from it, that a report is for. */
   private List<LeaderShell> withHeirs(int shard, Predicate<ShardTerm> wanted) {
     var terms = new ArrayList<LeaderShell>(1);
-    for (int each : heirs.with(shard)) {
+    for (int each : splitShards.with(shard)) {
       LeaderShell term = term(each);
       if (term != null && wanted.test(term.seat)) {
         terms.add(term);
@@ -379,7 +379,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   LeaderShell newTerm(Log log, ShardTerm seat, ShardStore store, LeaderCrashes crashes) {
-    heirs.add(seat);
+    splitShards.add(seat);
     return new LeaderShell(
         seat,
         log,

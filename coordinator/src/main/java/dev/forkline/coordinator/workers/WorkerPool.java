@@ -86,7 +86,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       Comparator.<WorkerLink, String>comparing(worker -> worker.id.name())
           .thenComparing(worker -> worker.id.incarnation());
 
-  private final ReplyIntake intake = new ReplyIntake();
+  private final ReplyPacing intake = new ReplyPacing();
   private volatile int replicas = 1;
   private final List<SealKey> sealKeys;
 
@@ -143,7 +143,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     return worker.pool() == null || pools().isBelieved(worker);
   }
 
-  public ReplyIntake intake() {
+  public ReplyPacing intake() {
     return intake;
   }
 

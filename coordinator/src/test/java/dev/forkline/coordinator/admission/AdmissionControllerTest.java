@@ -147,7 +147,7 @@ class AdmissionControllerTest {
   @Test
   void withLeewayAShortDelayCostsOnlyGuessesAndALongOneStillRefuses() {
     callMillis = 1_500;
-    admission.bear(Leeway.WITH_IDLE_CORES);
+    admission.bear(DelayTolerance.WITH_IDLE_CORES);
     for (int i = 0; i < 50; i++) {
       assertThat(admitted("default", 100)).isEqualTo(100);
       read(delay(400, 5_000), false);
@@ -160,7 +160,7 @@ class AdmissionControllerTest {
 
   @Test
   void aStormOfQuickCallsGetsNoLeeway() {
-    admission.bear(Leeway.WHILE_COMPILING);
+    admission.bear(DelayTolerance.WHILE_COMPILING);
     Flow storm = node.flow("storm", NORMAL, 0.5 * CAPACITY);
     node.run(20);
     storm.rate = 3 * CAPACITY;
@@ -173,7 +173,7 @@ class AdmissionControllerTest {
 
   @Test
   void callsThatAreSlowOnlyByTheNodesOwnDelayGetNoLeeway() {
-    admission.bear(Leeway.WHILE_COMPILING);
+    admission.bear(DelayTolerance.WHILE_COMPILING);
     for (long lag = 0; lag <= 800; lag += 20) {
       callMillis = 300 + lag;
       admitted("default", 100);
@@ -202,7 +202,7 @@ class AdmissionControllerTest {
   void aGrowthsCopyGivesWayToAShortDelayOnlyWhereTheCoresAreFull() {
     assertThat(admission.isPressedBy(40)).isTrue();
 
-    admission.bear(Leeway.WITH_IDLE_CORES);
+    admission.bear(DelayTolerance.WITH_IDLE_CORES);
     assertThat(admission.isPressedBy(40)).isFalse();
     assertThat(admission.isPressedBy(150)).isTrue();
   }

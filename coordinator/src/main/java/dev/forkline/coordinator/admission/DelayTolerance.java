@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
  * How many times the usual delay a node bears before it refuses work. A short delay warns of a long
  * one only where the cores are full and will stay so. Otherwise a refusal costs more than it saves.
  */
-public final class Leeway {
+public final class DelayTolerance {
   /** Still bounded, since one thread, a disk or the workers may be what is full. */
   static final double WITH_IDLE_CORES = 4;
 

@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
  * Founds this node's replicas of new shards, even after a cancel, and calls a growth off before
  * they fill its disk.
  */
-public final class Nursery {
+public final class NewShardFounder {
   public static final long EVERY_MILLIS = 500;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Nursery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NewShardFounder.class);
 
   /** More than replicas keep in reserve, which is 1 GiB or a quarter of a small disk. */
   private static final long LEAST_FREE_BYTES = 2L << 30;
@@ -47,7 +47,7 @@ public final class Nursery {
   private long fittingAttempt = -1;
   private CompletableFuture<?> working = CompletableFuture.completedFuture(null);
 
-  public Nursery(Peers peers, Host host, MetadataCopy metadata, File disk, Stores stores) {
+  public NewShardFounder(Peers peers, Host host, MetadataCopy metadata, File disk, Stores stores) {
     this.stores = stores;
     this.peers = peers;
     self = peers.self();

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Of the shards that this node has led, which were split from which. Thread-safe. */
-final class Heirs {
+final class SplitShards {
   private final Map<Integer, List<Integer>> families = new ConcurrentHashMap<>();
 
   synchronized void add(ShardTerm seat) {

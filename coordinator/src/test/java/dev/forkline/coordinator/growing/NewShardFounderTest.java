@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Every new shard gets each receipt that does not name its key, so the copies must fit. */
 @Timeout(60)
-class NurseryTest {
+class NewShardFounderTest {
   private static final int CHILDREN = 64;
 
   /** Whatever the machine has left. */
@@ -91,9 +91,9 @@ class NurseryTest {
           var copy = new MetadataCopy(mesh, shelf, founding, () -> Formats.NEWEST, _ -> {})) {
         LoneLog.lead(group);
         copy.start();
-        var nursery = new Nursery(mesh, emptyHost(), copy, ROOMY_DISK, stores);
+        var newShards = new NewShardFounder(mesh, emptyHost(), copy, ROOMY_DISK, stores);
         while (!founded.get() && (copy.growth() == null || copy.growth().isUnderWay())) {
-          nursery.check();
+          newShards.check();
           Thread.sleep(10);
         }
         return requireNonNull(copy.growth());

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** How much this node asks of its workers, and how fast it takes their large replies. */
-public final class ReplyIntake {
+public final class ReplyPacing {
   /** A step with more calls is bulk work, and so is what a reply has over this size. */
   private static final int UNPACED_CALLS = 32;
 
