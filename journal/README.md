@@ -183,6 +183,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 
 - [One name, one meaning](names.md)
 - [The layers of a shard's leader](shard-layers.md)
+- [The packages of `runbook`](packages-of-runbook.md)
 - [What we assume of our libraries](libraries.md)
 - [The controllers' rules and constants](tuning.md)
 - [Switches that are off by default](switches.md)

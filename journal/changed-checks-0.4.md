@@ -10,7 +10,7 @@ A changed test must be replaced by one as strict, and read by someone who did no
 | `SimulationTest`, the six rarest seeds | They tell other stories now, so nothing repeats their [six cases](bugs/eight-seeds-in-a-million.md). |
 | The simulator's pooled seeds | Only a quarter take the path of a 0.3 worker, and another quarter have no fault but a slow line. |
 | Job tools in `JobStories`, `Story`, the simulator, the fault runs and the checker | All say `uncached`. Only unit tests have a job with the default, and none asks whether it starts early when it needs no guess. |
-| `CallerTest`, VW1's marked test | `CachedGuessesTest` checks the fix. Nothing marks that a leader of 0.3 can still leave such a job during an upgrade. |
+| `ToolCallerTest`, VW1's marked test | `CachedGuessesTest` checks the fix. Nothing marks that a leader of 0.3 can still leave such a job during an upgrade. |
 | `LabTest`, scouts (from 59afbeb3, and not in 0.3) | The bound after 60 s fell from 1.2 to 1.1, since the gain [fell from 1.44 to 1.17](scouts.md) since [writes wait for proof of room](proving-room-sooner.md). To end that would put more of them in doubt. |
 | `ConflictTest`, four stories of a lost leader | Each now tells the node of the lost worker. None has a node that is too new to know. |
 | `RetryBehindAnEarlyReadTest`, a read at another tool | The test now gives its fake gate the answer. |

@@ -21,7 +21,7 @@ It covers `a6b611f1` to `f412aeed`, by a model that wrote none of the changes. N
 | `FiringsTest`, `FiringRuleTest` | A deferral replaces a 503. ON6's test gives the new annotation. | Yes. Seeds and bounds are the same, and the old input is marked as KN43. |
 | `StdioServersTest` | An older process lives on, and the doubt lacks `sender_stopped`. | Yes for that field. The kill is given up, as FW6 records. |
 | `PoolSecretsTest` | The limit is 1 MiB, and the long secret has 16,000 characters. | Stricter. The limit is the product's new one. |
-| `CallerTest` | Only named proxies carry a write with no tunnel. An early POST follows no 303. | Stricter |
+| `ToolCallerTest` | Only named proxies carry a write with no tunnel. An early POST follows no 303. | Stricter |
 | `RotatedSecretTest` | KN36's marked test becomes `ReplacedTokenTest`, on real nodes. | Yes |
 | `SmallValuesTest`, `EvaluationRoomTest` | 160 MiB, not 384. The room knows namespaces. | Stricter |
 | `AuditTrailTest`, `PlacementTest`, `ErasedValuesTest`, `ExpressionsTest`, `ConflictTest`, `SideBySideTest` | Marks go, with the fix's format or entry point. | Yes |

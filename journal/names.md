@@ -66,3 +66,18 @@ Older entries of this journal use the names on the left.
 | `worker.call` | `Bars` → `BarredReads` |
 | `worker.http` | `Connection` → `ToolConnection`, `Ending` → `RequestEnding`, `Exchange` → `HttpExchange`, `Tap` → `BodySink`, `Trickle` → `PacedTasks`, `Backlogs` → `UnacceptedWrites` |
 | `worker.mcp` | `EventStream` → `SseReader`, `Leg` → `SessionRequest` |
+
+## Renamed in 0.4
+
+Stored and sent records, such as `Glimpse`, `Remit` and `Farewell`, again kept their names. [The packages of `runbook`](packages-of-runbook.md) changed too.
+
+| Module | Renamed |
+| --- | --- |
+| `cli` | `Cast` → `MockTools`, `Cue` → `MockReply`, `Reach` → `AllNamespacesOption`, `Shape` → `LocalClusterOptions` |
+| `coordinator` | `Abridging` → `PageTrimmer`, `Heirs` → `SplitShards`, `Leeway` → `DelayTolerance`, `Nursery` → `NewShardFounder`, `ReplyIntake` → `ReplyPacing` |
+| `core` | `Account` → `SpeculationAccount`, `Brakes` → `Bottlenecks`, `Commission` → `WorkflowSpec`, `caching.Echoes` → `EchoedArgs`, `predictor.Echoes` → `CluePatterns`, `Horizon` → `StalenessCutoff`, `Inheritors` → `InheritedReadUsers`, `Itinerary` → `LinkPlan`, `OlderTexts` and `OlderWrites` → `Migrations`, `Persistence` → `ReplyStickiness`, `PieceEchoes` → `RepeatedPieces`, `Supposition` → `WhatIf`, `Swamping` → `MassTimeouts`, `worker.WriteAttempts` → `ReceivedWrites` |
+| `replication` | `Deadlines` → `ChannelDeadlines`, `Rivalry` → `SplitVoteGuard` |
+| `runbook` | `StepsReader` → `BlockReader`, `Workings` → `RenderedValues` |
+| `store` | `Orphans` → `OrphanedRecords`, `Thinning` → `HistoryCompaction` |
+| `transport` | `Naps` → `TickSleeper` |
+| `worker` | `Caller` → `ToolCaller`, `Glimpses` → `BodyPreviews`, `Grant` → `TokenGrant`, `Inflation` → `BodyDecompressor`, `Keeper` → `PipeKeeper`, `Originals` → `SentDigests`, `Orphans` → `OrphanReaper`, `Resolutions` → `HostLookups`, `Will` → `CleanupPlan` |

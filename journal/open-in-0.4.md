@@ -30,8 +30,6 @@
 - A pace for backlogs.
 - Schedules and hooks, which are dropped, and [parts of sign-in](sign-in-and-audit.md#left-out).
 - For cost: flat state, [the small trims](small-costs.md) of leaders, ids and expiry, and [the rest of opaque outputs](opaque-outputs.md#what-was-not-built). A step costs [0.8 of 0.3's](cost-of-the-merge.md#after-the-redesigns).
-- The split of `runbook` into packages. 51 of its classes form one cycle, since `Runbook` and `Tool` call their readers, and steps evaluate themselves. Most lint classes and those of keys lie outside it. `resolve`'s reasoning has not moved.
-- [What reads older formats](older-releases.md) is not yet gathered in one place.
 
 ## Checks that are due
 

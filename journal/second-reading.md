@@ -23,7 +23,7 @@ It covers `60528240` to `b873146f`, by a reader who wrote none of the changes. N
 | `UnsentArgsTest` | Two rows now fail unsent | KN8 | Stricter |
 | `OutputCheckTest` | The marked bug is a passing row | Fixed | Stricter |
 | `MonitoringModel`, `FiringRuleTest` | Paces, and a merge keeps the later end of an ended alert | ON1 | Same seeds and bounds. The new merge applies to the old cases too. |
-| `CallerTest` | Also expects `no-store` | CA1 | Yes |
+| `ToolCallerTest` | Also expects `no-store` | CA1 | Yes |
 | `SeveralDoubtsTest`, `TruthTest` | Wording | The console lists members, by index | Yes |
 | `StoredFormatTest`, `FixtureWriter` | Format 4, two shards | More coverage | Stricter |
 | `CommandsTest`, `RotatedSecretTest`, `RecordingTest`, `SchemaTest`, `ParserFuzzTest`, shared fixtures | Set-up, signatures and paths | Moved code and examples | Yes |

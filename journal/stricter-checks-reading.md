@@ -61,7 +61,7 @@ The same model read these, but for its own to `Story`, `MoverTest` and `Tutorial
 | Faults, a pool in an upgrade run | More than before, when it had none. But 312a465f keeps its commands back until the upgrade has ended, so **none is checked in a mixed cluster**, even under a new coordinator and an old worker. |
 | V38's marked test | Replaced in `LateReportTest`, with the same times and the same demand. |
 | `OutputCheckTest` | Stricter. The old class also passes whole, without its marks. |
-| `CallerTest`, a job's early submit | It follows a fix, and has more cases. That of a redirect whose reply names no job is gone. |
+| `ToolCallerTest`, a job's early submit | It follows a fix, and has more cases. That of a redirect whose reply names no job is gone. |
 | `ParkingTest`, a cancelled write | It follows a fix, and checks the item's arguments but not its result. |
 | `StretchedTimesTest`, a lead that was ended | Stricter, at both edges of the window |
 | The tests of UL1, UL3, UC5, V89 and too-slow-a-line | Only their marks are gone. |

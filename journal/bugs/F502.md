@@ -4,5 +4,5 @@ Found by following a lead of the tester of connectors. It was not tried with a r
 
 - **Cause.** A plain HTTP call through `HTTP_PROXY` did not forbid an answer from the proxy's cache.
 - **Fix.** It carries `Cache-Control: no-cache`, unless its tool sets that header.
-- **Test.** `CallerTest.aProxyMayNotAnswerFromItsCacheUnlessTheToolAllowsIt`, which fails without the fix.
+- **Test.** `ToolCallerTest.aProxyMayNotAnswerFromItsCacheUnlessTheToolAllowsIt`, which fails without the fix.
 - **Cost.** Such a proxy asks the tool each time.

@@ -8,7 +8,7 @@ Found by a developer, on real processes behind nginx.
 - **Since.** A GET now [starts early on evidence](../early-gets.md), with a parameter of its own.
 - **Cost.** Such a tool gains nothing until it is declared, and `forkline explain` says so. That includes the examples for Loki and Kubernetes. POST is the default, and what the demo, the benchmarks and the Prometheus example use.
 - **Case.** Behind nginx 1.22, CA1's aged read paged before the fix, as a GET and through a 303, and does neither now. Nor does it with `uncached` and the manual's bypass.
-- **Tests.** `CachedGuessesTest`, `RedirectedReadTest` and `CallerTest.aGuessIsNotRedirectedToAGetThatACacheMightKeep`.
+- **Tests.** `CachedGuessesTest`, `RedirectedReadTest` and `ToolCallerTest.aGuessIsNotRedirectedToAGetThatACacheMightKeep`.
 
 | Other way | Why not |
 | --- | --- |

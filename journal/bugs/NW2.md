@@ -5,4 +5,4 @@
 - **Cause.** The fix of [KN4](KN4.md) reached only calls that are no jobs.
 - **Fix.** A submit follows the same rule. Polls and fetches name their own job.
 - **Cost.** Such a job starts [again](VW1.md) in its turn, unless its tool is `uncached`.
-- **Test.** `CallerTest.norIsAJobsEarlySubmit`.
+- **Test.** `ToolCallerTest.norIsAJobsEarlySubmit`.

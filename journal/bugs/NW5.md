@@ -5,5 +5,5 @@
 - **Cause.** Our third fix of [WI2](WI2.md) sent an empty body in chunks, and held the last chunk back until that answer.
 - **Wrong guess.** That every server sends one.
 - **Fix.** Nothing is held back. The body becomes one line break, which also mended [NW4](NW4.md).
-- **Test.** `CallerTest.aProxyThatRepeatsNoBodyIsGivenAByteOfOne`.
+- **Test.** `ToolCallerTest.aProxyThatRepeatsNoBodyIsGivenAByteOfOne`.
 - **Cost.** That of NW4.

@@ -5,4 +5,4 @@
 - **Cause.** The call's clock ran during that wait.
 - **Fix.** It counts as a wait of the worker, with a whole time-out of its own.
 - **Cost.** An attempt can take its time-out twice.
-- **Test.** `CallerTest.theWaitForATokenIsNotTheToolsTime`.
+- **Test.** `ToolCallerTest.theWaitForATokenIsNotTheToolsTime`.

@@ -6,6 +6,6 @@
 
 **Fix.** The library's never comes. Each request has ours, which leaves those waits out.
 
-**Test.** `CallerTest.anMcpWriteIsNotChargedForItsWorkersWaits`, seen failing. In the tester's case, all 60 now complete.
+**Test.** `ToolCallerTest.anMcpWriteIsNotChargedForItsWorkersWaits`, seen failing. In the tester's case, all 60 now complete.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It is a wait of the worker's, like any other.
 
-**Test.** `CallerTest.anMcpHandshakeIsNotChargedForOtherCallsReplies`, seen failing.
+**Test.** `ToolCallerTest.anMcpHandshakeIsNotChargedForOtherCallsReplies`, seen failing.
 
 **Cost.** None. Such a page is still late, by one costly result for each of its turns.

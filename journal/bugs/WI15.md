@@ -7,4 +7,4 @@ Found by the tester of the connectors (wire).
 - **Fix.** It also masks the password alone, but only in errors. From a lead beside it: only the start of a large error is masked, since only that is quoted.
 - **Not chosen.** Masking it in replies too. A password may be a common word, and reading a masked value fails a step in any namespace.
 - **Cost.** None.
-- **Test.** `CallerTest.aProxysPasswordIsMaskedInErrorsButSpoilsNoOutput`.
+- **Test.** `ToolCallerTest.aProxysPasswordIsMaskedInErrorsButSpoilsNoOutput`.

@@ -22,4 +22,4 @@ Deliveries of one write that the tool applied before it hung up, after a read, w
 - **Not chosen.** Refusing every write without a tunnel would stop working PUTs and DELETEs behind three proxies as shipped. Trusting tinyproxy and Privoxy would fail before a parent, and they refuse a tunnel only when told to.
 - **What no worker can see.** A balancer in front of the tool, such as that nginx, repeats a PUT also with a tunnel or with no proxy. To the worker it is the tool: the bytes are those of a tool that answers 404.
 - **Cost.** One more round trip to the proxy. Behind any other proxy that gives no tunnel, such writes fail unsent. Behind these three, a true refusal needs a person, and the tool must take a line break for an empty body.
-- **Test.** `CallerTest.aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel` and its neighbours. With a real worker behind each of the eight, no GET, PUT or DELETE arrived twice.
+- **Test.** `ToolCallerTest.aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel` and its neighbours. With a real worker behind each of the eight, no GET, PUT or DELETE arrived twice.

@@ -5,5 +5,5 @@ Found by the tester of the fixes in workers. It came from our fix of [VW1](VW1.m
 - **Showed.** A submit was led to `/searches/checkout-5xx`, which passed for a job's address. The submit in its turn got the cached reply, and a healthy service was paged for.
 - **Cause.** No address shows whether it names one job.
 - **Fix.** That fix is undone.
-- **Test.** `CallerTest.norIsAJobsEarlySubmit`, seen failing.
+- **Test.** `ToolCallerTest.norIsAJobsEarlySubmit`, seen failing.
 - **Cost.** VW1 is open again.

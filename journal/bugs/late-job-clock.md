@@ -9,4 +9,4 @@
   `ReplyRoom` also counted a stall during a wait twice, so that clock could go backwards.
 - **Fix.** `JobClock` counts a delay once a later poll has found the job running, and a pause between polls ends in real time. A stall counts once.
 - **Not chosen.** Real time alone would time out a job that had finished while its worker was paused.
-- **Tests.** `CallerTest.aJobTimesOutAlthoughItsWorkerIsAlwaysLate`, `aPauseOfItsWorkerDoesNotTimeAJobOut` and `StallsTest.aStallDuringAWaitCountsOnce`. All failed before.
+- **Tests.** `ToolCallerTest.aJobTimesOutAlthoughItsWorkerIsAlwaysLate`, `aPauseOfItsWorkerDoesNotTimeAJobOut` and `StallsTest.aStallDuringAWaitCountsOnce`. All failed before.

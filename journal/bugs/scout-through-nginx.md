@@ -24,4 +24,4 @@ Behind nginx, 10 of 10 restarts paged wrongly, whether the tool always redirecte
 Now the leader marks a POST that leaves ahead of its barrier, and the worker does not follow a 303 for it. That attempt counts as refused, so the real one follows. Both runs then paged 0 of 10.
 A rejection would have been cheaper for the server's gate, but a later leader would commit it. So that the gate does not see a refusal for each workflow, a step whose reply has shown a cache no longer passes a barrier on a guess at all.
 
-`GuessingTest` failed before. The tests in `GlimpseRuleTest` and `CallerTest` need the new field to compile.
+`GuessingTest` failed before. The tests in `GlimpseRuleTest` and `ToolCallerTest` need the new field to compile.

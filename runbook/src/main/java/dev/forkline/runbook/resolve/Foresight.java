@@ -43,9 +43,9 @@ import org.jspecify.annotations.Nullable;
  * that an unknown value may skip is taken to run, unless the alternative to it can use the value on
  * trial.
  */
-public final class Foresight {
+final class Foresight {
   /** Values of which some are yet to come, and one is on trial. */
-  public interface Partial extends Bindings {
+  interface Partial extends Bindings {
     boolean isKnown(AccessPath access);
 
     boolean isTried(AccessPath access);
@@ -68,7 +68,7 @@ public final class Foresight {
    *
    * @param between makes a text with a gap between each two of its known pieces
    */
-  public record Gaps(JsonNode whole, Function<List<String>, JsonNode> between) {}
+  record Gaps(JsonNode whole, Function<List<String>, JsonNode> between) {}
 
   /** What the expression's place takes. */
   public enum Wanted {
@@ -86,7 +86,7 @@ public final class Foresight {
   private final Map<Long, List<String>> namesBelow = new HashMap<>();
 
   /** It can be asked again when the values have changed. */
-  public Foresight(Expression expression, Partial values, Budget budget) {
+  Foresight(Expression expression, Partial values, Budget budget) {
     this.expression = expression;
     this.values = values;
     this.budget = budget;
