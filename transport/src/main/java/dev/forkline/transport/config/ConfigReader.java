@@ -260,9 +260,6 @@ final class ConfigReader {
       mistake(
           WORKER_SECRETS,
           "has a token from `forkline token create`, which only its workers need. Make a secret, as with `openssl rand -hex 24`");
-    } else if (secrets.stream().anyMatch(line -> line.startsWith("#"))) {
-      mistake(
-          WORKER_SECRETS, "has a line that starts with #. Each is a secret, so take comments out");
     } else if (secrets.size() > MAX_WORKER_SECRETS) {
       mistake(WORKER_SECRETS, "may have at most %d secrets".formatted(MAX_WORKER_SECRETS));
     }
@@ -344,6 +341,8 @@ final class ConfigReader {
       String text = Files.readString(secrets).replace("\uFEFF", "").strip();
       if (text.isEmpty()) {
         mistake(field, "names " + secrets + ", which is empty");
+      } else if (ClusterTokens.linesOf(text).stream().anyMatch(line -> line.startsWith("#"))) {
+        mistake(field, "has a line that starts with #. Each is a secret, so take comments out");
       }
       return text;
     } catch (IOException e) {
@@ -427,6 +426,8 @@ final class ConfigReader {
     JsonNode value = field(name);
     if (!value.isTextual() && !value.isMissingNode()) {
       mistake(name, "must be text. Put it in quotes");
+    } else if (Variables.isMisspeltIn(value)) {
+      mistake(name, "looks like a variable, but only the form ${env:NAME} is filled in");
     }
     return value.asText(fallback);
   }

@@ -22,6 +22,10 @@ import java.util.regex.Pattern;
 record Variables(Map<String, String> environment, BiConsumer<String, String> mistakes) {
   private static final Pattern USE = Pattern.compile("\\$\\{env:(?:([\\w.-]+)})?");
 
+  /** As a shell, Kubernetes or a runbook spells one. */
+  private static final Pattern OTHER_SPELLING =
+      Pattern.compile("\\$\\{[\\w.:{ -]+}|\\$\\(\\w+\\)|^\\$[A-Z_]+(/|$)");
+
   /** A variable has no type, so its field says whether 007 is a number or a name. */
   private static final class Filled extends TextNode {
     private static final long serialVersionUID = 1;
@@ -42,6 +46,11 @@ record Variables(Map<String, String> environment, BiConsumer<String, String> mis
 
   static boolean gave(JsonNode value) {
     return value instanceof Filled;
+  }
+
+  /** Taken as it stands, such a text would make a token that anyone can guess. */
+  static boolean isMisspeltIn(JsonNode value) {
+    return !gave(value) && OTHER_SPELLING.matcher(value.asText()).find();
   }
 
   JsonNode putInto(JsonNode config) {

@@ -132,6 +132,19 @@ class NodeConfigTest {
   }
 
   @Test
+  void aCommentInTheTokenFileIsNotTakenForAToken() throws IOException {
+    String text = "{id: c0, role: coordinator, token_file: token, data: d}";
+    Path file = directory.resolve("token");
+
+    for (String tokens : List.of("# old\none\n# new\ntwo\n", "two\r\n  #one\r\n")) {
+      Files.writeString(file, tokens);
+      assertThatThrownBy(() -> read(text)).hasMessageContaining("take comments out");
+    }
+    Files.writeString(file, "4#kQ\n");
+    assertThat(read(text).token()).isEqualTo("4#kQ");
+  }
+
+  @Test
   void aPoolsWorkerIsToldOfEachMistake() {
     assertThatThrownBy(
             () ->

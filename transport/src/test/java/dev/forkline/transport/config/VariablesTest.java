@@ -72,6 +72,17 @@ class VariablesTest {
   }
 
   @Test
+  void aVariableInAnotherSpellingIsNotTakenForTheValue() throws IOException {
+    for (String text : new String[] {"${T}", "${ENV:T}", "${{ env.T }}", "$(T)", "$T", "$T/x"}) {
+      assertThatThrownBy(() -> read(LEAST + "token: " + text, Map.of("T", "secret")))
+          .hasMessageContaining("\"token\" looks like a variable");
+    }
+    assertThatThrownBy(() -> read("role: coordinator\nid: c\ntoken: t\ndata: ${D}/c", Map.of()))
+        .hasMessageContaining("\"data\" looks like a variable");
+    assertThat(read(LEAST + "token: $k9$X(4{", Map.of()).token()).isEqualTo("$k9$X(4{");
+  }
+
+  @Test
   void aVariableThatIsNoNumberIsRefused() {
     for (String text : new String[] {"", "3.5", "three", "-1", "4294967299"}) {
       assertThatThrownBy(() -> read(LEAST + "token: t\nshards: ${env:N}\n", Map.of("N", text)))
