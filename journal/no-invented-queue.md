@@ -35,6 +35,26 @@ The others look better here only because these workflows have no deadline. A pag
 
 Against the queue, the median is 3 to 40% shorter, the p99 is 38 to 65% longer, and there are 1.2 to 2.1 times the 429s. A tool past its capacity serves calls in no order, as it would serial runs. To declare its `max_concurrency` brings the order back.
 
+## A second look, at the end of 0.4
+
+The same runs on `4cd04b30` and `6bd67b60` gave the figures above again, so nothing since has changed the cost. With guessing it is much the same.
+
+The queue served the oldest first. Pauses that rise and then fall imitate that, since a call that has waited long then tries more often than a new one. So we tried those, and a lower cap. The last pause of each row repeats.
+
+| Pauses, in seconds | 20 places, load 0.5 | 20 places, load 0.8 | 50 places, load 0.7 |
+| --- | --- | --- | --- |
+| The queue (0.3) | 6.2/20.6, 165 | 13.4/59.4, 697 | 8.8/38.1, 867 |
+| **0.2, 0.8, 3.2, 10** | 6.0/29.5, 206 | 8.0/81.3, 1,210 | 6.7/62.7, 1,845 |
+| 0.2, 0.8, 3.2, 5 | 6.0/25.8, 256 | 10.4/75.8, 1,774 | 7.2/54.5, 2,644 |
+| 0.2, 5 | 6.0/25.8, 181 | 11.9/69.2, 1,471 | 7.7/52.3, 2,095 |
+| 0.2, 0.8, 3.2, 10, 5, 2.5 | 6.0/25.6, 231 | 12.9/64.8, 2,037 | 7.3/48.1, 2,822 |
+| 0.2, 10, 10, 5, 2.5, 1.25 | 6.0/25.4, 132 | 15.7/53.7, 1,621 | 7.8/43.5, 1,836 |
+| The queue, with guessing | 5.9/19.7, 155 | 16.4/52.1, 688 | 8.7/36.7, 853 |
+| Today's pauses, with guessing | 5.7/29.3, 190 | 7.9/80.5, 1,187 | 6.5/61.3, 1,755 |
+
+The last of the trials wins back from half of the p99 to all of it, but nearly doubles the median at the highest load. And it suits only a burst that ends: a page that is refused twice waits up to 10 s, and a tool that stays full gets eight times the retries.
+A full server does a fixed amount of work, so pauses mostly choose who waits. Every row that shortens the p99 lengthens the median under load, and we changed nothing.
+
 ## Checks
 
 The simulator requires that no call queues at a tool with no declared limit. It finds the planted `queue-after-429s`, a short form of the old rule, within 600 seeds.

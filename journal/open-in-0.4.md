@@ -23,7 +23,7 @@
 - Seem met: [real runbooks by GET](early-gets.md), at 2.8 times serial, before the evidence was made stricter. Prepared `triage`, steady chains, and the draft model at a low rate.
 - Missed: GETs within 3% of POSTs; quiet `triage`, `remedy` and `incident`; the advised median; chains while the load doubles; the draft model at 3 a second; warm `storm`'s p99.
 - Scouts and a rise in load both wait for a server that takes writes to [prove its room](proving-room-sooner.md). Each cure so far raised the doubts.
-- Not begun: p99 after 429s. The draft model's example has not run on a cluster.
+- The p99 after 429s is 37 to 65% longer than 0.3's, and [no back-off wins that back for free](no-invented-queue.md#a-second-look-at-the-end-of-04). The draft model's example has not run on a cluster.
 
 ## Not built
 

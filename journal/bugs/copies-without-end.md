@@ -6,7 +6,7 @@
 - **Cause.** An attempt that is lost with its worker can run for one `timeout`, so no refusal in that time is charged. A new leader supposes such an attempt if a worker has been lost, if no node is old enough to know, or if workers link to only some nodes. Each such fault begins the time anew.
 - **Mend.** An attempt that got no connection is charged at once, and no shard is asked about it: a tool refuses a copy only once it has seen the request. With a leader and a worker lost every 4 s, a read at a tool that is down now fails within 25 s. Before, it was still going after 164 s. Time-outs were charged already.
 - **Left.** A tool that answers. It may have come back just in time to take each lost attempt, and be refusing the next as a copy of that. The leader sees the same replies either way, and in that history the serial run pages.
-- **Tests.** `CopiesAcrossShardsTest.butNoCopyCanHaveRefusedAConnection` and the three after it, of which the last is marked. The simulator's rule for `retry_for` no longer excuses a refused connection.
+- **Tests.** `CopiesAcrossShardsTest.butNoCopyCanHaveRefusedAConnection` and the three after it, of which the last is marked. The simulator's rule for `retry_for` no longer excuses a refused connection, but 8,000 seeds pass it without the mend too.
 
 | Not chosen | Why |
 | --- | --- |
