@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A coordinator is down for a growth, and is then the only survivor of some groups. */
 @Tag("long")
 @Timeout(300)
+@SuppressWarnings("NullAway.Init") // Each test begins by starting a cluster of its own size.
 class LostGrowthTest {
   @TempDir Path directory;
   @AutoClose private TestCluster cluster;
