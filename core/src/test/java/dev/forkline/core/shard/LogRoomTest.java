@@ -6,7 +6,9 @@ import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.Status;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +21,9 @@ class LogRoomTest {
 
   /** 100,000 bytes, of an input that is too small to count. */
   private static final String LARGE = "{all: \"${{ input.text.split('').map(c, input.text) }}\"}";
+
+  /** As much, of a write's arguments. */
+  private static final String MANY_TEXTS = "args.text.split('').map(c, args.text)";
 
   private static Request.Submit submission(int number) {
     return Story.submission("w" + number, "{'text':'%s'}".formatted("x".repeat(316)));
@@ -174,6 +179,83 @@ class LogRoomTest {
     assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
     others.close();
     drain(story);
+    assertThatAllAre(story, Status.COMPLETED);
+  }
+
+  /** Every workflow's write is being looked for. {@code field} is one of the check's. */
+  private static Story searching(String args, String field, Object value) {
+    Story story = crowd("steps: [{id: act, tool: mute, args: %s}]".formatted(args), 0);
+    var settle =
+        new HashMap<String, Object>(
+            Map.of(
+                "tool", "find",
+                "args", Map.of("key", "${{ idempotency_key }}"),
+                "applied", "size(found) > 0",
+                "for", "5s"));
+    settle.put(field, value);
+    story.stage.redefine("mute", "headers", Map.of("Request-Id", "${{ idempotency_key }}"));
+    story.stage.redefine("mute", "settle", settle);
+    for (int i = 0; i < WORKFLOWS; i++) {
+      story.ask(submission(i));
+    }
+    for (int lost = 0; lost < WORKFLOWS; lost++) {
+      story.pass(1);
+      story.workAside();
+      story.end(story.writes.get(lost), GroupStory.UNKNOWN);
+    }
+    return story;
+  }
+
+  /** Answers one call of a check each second, so most searches wait for longer than their time. */
+  private static void findSlowly(Story story, int from) {
+    for (int next = from; next < story.reads.size(); next++) {
+      story.end(story.reads.get(next), Story.success("[1]"));
+      story.workAside();
+      story.pass(1000);
+      story.workAside();
+      assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+    }
+    assertThat(drain(story)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outputsThatChecksMakeOfSmallReplies(boolean dear) {
+    Story story = searching("{text: '${{ input.text }}'}", "output", MANY_TEXTS);
+    story.time.ration = dear ? 1000 : Long.MAX_VALUE;
+
+    assertLightWhileTheLogStalls(
+        story,
+        () -> List.copyOf(story.reads).forEach(read -> story.end(read, Story.success("[1]"))));
+
+    assertThat(drain(story)).isZero();
+    assertThatAllAre(story, Status.COMPLETED);
+    assertThat(story.reads).hasSize(WORKFLOWS);
+  }
+
+  @Test
+  void theQuestionsOfChecks() {
+    var question = Map.of("key", "${{ idempotency_key }}", "all", "${{ " + MANY_TEXTS + " }}");
+    Story story = searching("{text: '${{ input.text }}'}", "args", question);
+    story.workAside();
+    assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+
+    findSlowly(story, 0);
+
+    assertThatAllAre(story, Status.COMPLETED);
+  }
+
+  @Test
+  void theArgumentsThatANewLeadersChecksRead() {
+    Story story = searching("LARGE", "for", "1m");
+    story.time.ration = 1000;
+    int asked = story.reads.size();
+
+    story.failOver();
+    assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+
+    drain(story);
+    findSlowly(story, asked);
     assertThatAllAre(story, Status.COMPLETED);
   }
 

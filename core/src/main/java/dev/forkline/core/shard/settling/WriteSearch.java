@@ -14,6 +14,7 @@ import dev.forkline.core.shard.reads.WorkflowReads;
 import dev.forkline.core.shard.requests.OutputReaders;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Digests;
+import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.state.KeyId;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each round asks for the bare key and then, if {@link Settle#asksQuotedToo}, for the quoted
  * one.
+ *
+ * <p>Whatever is large needs room: the write's arguments while they are read, a question for as
+ * long as it is asked, and an output until it is committed. Its time stands still while it waits.
  */
 final class WriteSearch extends EarlyReader {
   /** From one call's start to the next. Its way to the tool must fit in the second too. */
@@ -57,6 +61,7 @@ final class WriteSearch extends EarlyReader {
   private final WriteDriver write;
   private final WriteId id;
   private final Settle settle;
+  private final LogRoom room;
   private @Nullable Json question;
 
   /** The same for the quoted key, if that is asked too. */
@@ -65,6 +70,11 @@ final class WriteSearch extends EarlyReader {
   private boolean isQuotedNext;
   private long roundAt;
   private @Nullable Json reply;
+
+  /** The call that gave {@link #reply}, in whose room that stays until it has been judged. */
+  private @Nullable ReadCall answered;
+
+  private long awaitsRoomSince = Alarms.NEVER;
   private long sentAt;
   private long nextAt;
   private long endsAt;
@@ -84,6 +94,7 @@ final class WriteSearch extends EarlyReader {
     this.write = write;
     id = write.order().id();
     settle = requireNonNull(Tool.of(write.order().tool()).settle());
+    room = new LogRoom(context, parts.portions(), own, this::wake);
     endsAt = context.now() + settle.forMillis();
   }
 
@@ -136,8 +147,17 @@ final class WriteSearch extends EarlyReader {
 
   @Override
   protected void advance() {
+    if (room.isAwaited()) {
+      return;
+    }
+    endsAt += Math.max(0, context.now() - awaitsRoomSince);
+    awaitsRoomSince = Alarms.NEVER;
     if (question == null && !workOutQuestions()) {
       return;
+    }
+    if (reply == null && answered != null) {
+      reads.retire(_ -> true, List.of(answered));
+      answered = null;
     }
     if (isClusterToBlame()) {
       endsAt = context.now() + EVERY_MILLIS + settle.forMillis();
@@ -156,7 +176,7 @@ final class WriteSearch extends EarlyReader {
     }
   }
 
-  /** Returns false while another thread does that. */
+  /** Returns false while another thread does that, or there is no room. */
   private boolean workOutQuestions() {
     boolean both = settle.asksQuotedToo(Tool.of(write.order().tool()), prefix.tool(prefix.next()));
     Questions asked =
@@ -168,13 +188,28 @@ final class WriteSearch extends EarlyReader {
                     new Questions(
                         settle.question(sought),
                         both ? settle.question(sought.quoted()).value() : null));
-    if (asked == null) {
+    if (asked == null || !hasRoomFor(asked.bare().value())) {
       return false;
     }
     question = asked.bare().value();
+    keepRoomOnlyForQuestions();
     quotedQuestion = asked.quoted();
     setback = requireNonNullElse(asked.bare().error(), setback);
     return true;
+  }
+
+  private boolean hasRoomFor(@Nullable Json value) {
+    boolean admitted = room.admits(value);
+    if (!admitted) {
+      awaitsRoomSince = Math.min(awaitsRoomSince, context.now());
+    }
+    return admitted;
+  }
+
+  private void keepRoomOnlyForQuestions() {
+    if (!room.isLarge(question)) {
+      room.giveBack();
+    }
   }
 
   private void ask(Version current) {
@@ -205,7 +240,11 @@ final class WriteSearch extends EarlyReader {
       roundAt = wasQuoted ? roundAt : call.tries() > 0 ? sentAt : context.now();
       isQuotedNext = quotedQuestion != null && !wasQuoted && failed == null;
       nextAt = Math.max(context.now() + 1, isQuotedNext ? 0 : roundAt + EVERY_MILLIS);
-      reads.retire(_ -> true, List.of(call));
+      if (reply == null) {
+        reads.retire(_ -> true, List.of(call));
+      } else {
+        answered = call;
+      }
     }
   }
 
@@ -244,7 +283,7 @@ final class WriteSearch extends EarlyReader {
                         evaluate(found, Evaluated.class, sought -> trial(sought, found))),
                 bug -> Optional.of(Evaluated.failed(bug)))
             .orElse(null);
-    if (verdict == null) {
+    if (verdict == null || !hasRoomFor(verdict.value())) {
       return;
     }
     KeyId key = write.order().sharedKey();
@@ -267,6 +306,7 @@ final class WriteSearch extends EarlyReader {
       write.onFound(verdict.value());
     } else {
       setback = requireNonNull(verdict.error());
+      keepRoomOnlyForQuestions();
       wake();
     }
   }
@@ -286,9 +326,12 @@ final class WriteSearch extends EarlyReader {
     };
   }
 
-  /** Null until another thread has done it, if it is dear. */
+  /** Null until there is room, and until another thread has done it, if it is dear. */
   private <T> @Nullable T evaluate(
       Object what, Class<T> type, Function<Settle.Sought, Supplier<T>> work) {
+    if (!hasRoomFor(write.order().args())) {
+      return null;
+    }
     var sought = new Settle.Sought(write.args(), write.order().idempotencyKey(), prefix.dialect());
     T result = reads.offThreadEvals().get(0, what, type, work.apply(sought));
     if (result != null) {
@@ -313,5 +356,6 @@ final class WriteSearch extends EarlyReader {
 
   void close() {
     end(_ -> true);
+    room.giveBack();
   }
 }

@@ -36,7 +36,7 @@ public final class LogRoom {
     return portion != null && !portion.isGranted();
   }
 
-  boolean isLarge(@Nullable Json value) {
+  public boolean isLarge(@Nullable Json value) {
     return value != null && portions.isLarge(value.size());
   }
 
