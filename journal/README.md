@@ -224,6 +224,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [The final check of 0.4, and its rehearsal](final-check-0.4.md)
 - [What is open in 0.4](open-in-0.4.md)
 - [Testing release 0.4](testing-0.4.md)
+- [A newcomer's trial of 0.4](newcomer-0.4.md)
 - [The checks that 0.4 changed](changed-checks-0.4.md)
 - [Bugs that testing found](bugs-found.md)
 - [Every fix, by release](fixes-by-release.md)

@@ -390,9 +390,8 @@ final class WriteMachine {
     long at = Math.max(sentAt, repliedBy);
     Long notBefore = null;
     if (toolMillis != null) {
-      // A tool that deduplicates may only have repeated what it did for another attempt, even for
-      // one
-      // that was written off with force or refused after a time-out.
+      // A tool that deduplicates may only have repeated what it did for another attempt, even
+      // for one that was written off with force or refused after a time-out.
       WriteAttempts others =
           attempts.change(
               it -> it.is(call) && it.isOpen(),
