@@ -201,7 +201,9 @@ mkdirSync(reports, { recursive: true });
 const groups = await Promise.all(chosen.map(runGroup));
 const rows = groups.flatMap((group) => group.rows);
 const checks = rows.flatMap((row) => row.runs.map((run) => run.checks));
-console.log("Row, workflows, then p50/p99/first write in s: with guesses; parallel, and calls;tool time over it; serial, likewise");
+console.log(
+  "Row, workflows, then p50/p99/first write in s: with guesses; parallel, and calls;tool time over it; serial, likewise",
+);
 for (const row of rows) console.log(line(row, rows));
 const totals = ["checked", "mismatches", "late", "unchecked", "in_doubt", "in_doubt_after_lost_reply"];
 console.log(totals.map((field) => `${field}=${sum(checks, (each) => each[field])}`).join(" "));
