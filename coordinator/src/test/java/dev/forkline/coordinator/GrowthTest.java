@@ -188,6 +188,33 @@ class GrowthTest {
     }
   }
 
+  @Test
+  @Tag("long")
+  void anUnusedShardThatLosesItsMajorityIsFoundedAnew() throws IOException {
+    try (var cluster = TestCluster.start(directory, 5, 1)) {
+      Topology first = topologyOf(cluster.any());
+      RunningCoordinator asked = cluster.node(first.group(0).members().getFirst());
+      List<String> lost =
+          first.staying().stream().filter(id -> !first.group(0).isHeldBy(id)).toList();
+      cancelWhileFoundingWaitsFor(cluster, lost.getFirst());
+      cluster.start(lost.getFirst());
+      TestCluster.await("the founding", () -> topologyOf(asked).isFounded(3) ? null : "not yet");
+      assertThat(topologyOf(asked).isInUse(1)).isFalse();
+      assertThat(topologyOf(asked).group(1).members()).containsAll(lost);
+
+      lost.forEach(cluster::stop);
+      for (String id : lost) {
+        assertThat(asked.removeCoordinator(id, UUID.randomUUID().toString()).join())
+            .isInstanceOf(Verdict.Accepted.class);
+      }
+
+      lost.forEach(
+          id ->
+              TestCluster.await(id + " to leave", () -> topologyOf(asked).coordinators().get(id)));
+      grow(cluster, 4);
+    }
+  }
+
   private static Topology topologyOf(RunningCoordinator node) {
     return node.parts.metadata.requireTopology();
   }

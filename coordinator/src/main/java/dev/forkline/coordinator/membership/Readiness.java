@@ -94,7 +94,7 @@ public final class Readiness {
       String self, List<GroupStatus> replicas, Topology topology) {
     var held = replicas.stream().map(GroupStatus::group).collect(Collectors.toSet());
     for (int group : topology.groups().keySet()) {
-      if (topology.isFounded(group)
+      if (isAwaited(group, topology)
           && topology.group(group).isHeldBy(self)
           && !held.contains(group)) {
         return Topology.nameOf(group) + ": waiting to be sent a replica";
@@ -104,12 +104,21 @@ public final class Readiness {
   }
 
   /**
+   * A shard that is not in use has nothing to lose, and its move never ends if it has lost its
+   * majority on the way.
+   */
+  private static boolean isAwaited(int group, Topology topology) {
+    return topology.isInUse(group)
+        || (topology.isFounded(group) && !topology.group(group).moving());
+  }
+
+  /**
    * Until its move has ended, a group may need a replica that is on its way out. One that has
    * recovered lacks no data, and is not ready only because it has just been let go. Nobody waits
    * for the elections of a shard that is not in use yet.
    */
   private static boolean counts(GroupStatus replica, Topology topology, String self) {
-    if (!topology.isFounded(replica.group())) {
+    if (!isAwaited(replica.group(), topology)) {
       return false;
     }
     Assignment group = topology.group(replica.group());

@@ -15,6 +15,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.PlacementPolicy;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.state.Restore;
 import java.util.List;
@@ -95,6 +96,9 @@ record Decision(@Nullable Update update, Verdict verdict) {
 
     List<String> healthy = live.stream().map(Contact::id).toList();
     next = Placement.withLostGroupsAnew(next, healthy, dead);
+    if (now.format() >= Formats.SIXTH) { // An older node would take a copy for the old group.
+      next = Placement.withLostUnusedGroupsAnew(next, healthy, dead);
+    }
     return reshape(now, Placement.next(next, healthy, dead));
   }
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,11 @@ public final class Placement {
           && placement.metadataLacksCopies()) {
         continue; // Two replicas need each other, so the metadata group does not stay at two.
       }
+      long ahead = next.isInUse(group) ? movesInUse(next) : moves(next);
       // A move to a coordinator that then died, or was removed, may never end.
-      boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
+      boolean free = now.moving() ? hasRemovedMember(next, now) : ahead < MAX_MOVES;
       List<String> better = free ? placement.improve(group) : null;
-      if (better == null && (now.moving() || moves(next) < MAX_REPAIRS)) {
+      if (better == null && (now.moving() || ahead < MAX_REPAIRS)) {
         better = placement.repair(group);
       }
       if (better != null) {
@@ -87,7 +90,7 @@ public final class Placement {
       }
     }
     next = Leadership.byRank(next);
-    return (moves(next) == 0 ? Leadership.balance(next) : next).withoutDeparted();
+    return (movesInUse(next) == 0 ? Leadership.balance(next) : next).withoutDeparted();
   }
 
   static Topology initial(Topology empty) {
@@ -132,28 +135,63 @@ public final class Placement {
   public static Topology withLostGroupsAnew(
       Topology topology, Collection<String> healthy, Collection<String> dead) {
     Growth growth = topology.growth();
-    List<String> staying = topology.staying();
-    if (growth == null
-        || staying.stream().filter(healthy::contains).count()
-            < Math.min(topology.policy().replicas(), staying.size())) {
+    if (growth == null || !hasEnoughToFound(topology, healthy)) {
       return topology;
     }
     Topology next = topology;
     for (int group : topology.groups().keySet()) {
-      List<String> former = topology.group(group).members();
-      long lost =
-          former.stream()
-              .filter(id -> !healthy.contains(id) && (dead.contains(id) || !staying.contains(id)))
-              .count();
-      if (!topology.isFounded(group) && 2 * lost >= former.size()) {
-        List<String> members = new Placement(next, healthy).firstMembers(group);
-        int generation = topology.groupName(group).generation() + 1;
-        next =
-            next.assign(group, Assignment.first(members, members.getFirst(), generation))
-                .with(growth.withReportsVoided());
+      if (!topology.isFounded(group) && mayLackItsMajority(topology, group, healthy, dead)) {
+        next = placedAnew(next, group, healthy).with(growth.withReportsVoided());
       }
     }
     return next;
+  }
+
+  /**
+   * The same for a group that was founded for a growth and never put to use. {@link Growth#founded}
+   * is only a count, so the unused groups after it begin again too. This waits until no growth is
+   * under way, for the sake of {@link Topology#knowsTheChildOf}.
+   */
+  public static Topology withLostUnusedGroupsAnew(
+      Topology topology, Collection<String> healthy, Collection<String> dead) {
+    Growth growth = topology.growth();
+    if (growth == null || growth.isUnderWay() || !hasEnoughToFound(topology, healthy)) {
+      return topology;
+    }
+    int first =
+        IntStream.range(topology.shards(), growth.founded())
+            .filter(group -> mayLackItsMajority(topology, group, healthy, dead))
+            .findFirst()
+            .orElse(growth.founded());
+    Topology next = topology;
+    for (int group = first; group < growth.founded(); group++) {
+      next = placedAnew(next, group, healthy).with(growth.foundedOnlyBelow(first));
+    }
+    return next;
+  }
+
+  private static boolean hasEnoughToFound(Topology topology, Collection<String> healthy) {
+    List<String> staying = topology.staying();
+    return staying.stream().filter(healthy::contains).count()
+        >= Math.min(topology.policy().replicas(), staying.size());
+  }
+
+  /** Until its move has ended, a group may still count its outgoing members. */
+  private static boolean mayLackItsMajority(
+      Topology topology, int group, Collection<String> healthy, Collection<String> dead) {
+    Assignment held = topology.group(group);
+    List<String> staying = topology.staying();
+    long lost =
+        Stream.concat(held.members().stream(), held.outgoing().stream())
+            .filter(id -> !healthy.contains(id) && (dead.contains(id) || !staying.contains(id)))
+            .count();
+    return 2 * lost >= held.copies();
+  }
+
+  private static Topology placedAnew(Topology topology, int group, Collection<String> healthy) {
+    List<String> members = new Placement(topology, healthy).firstMembers(group);
+    int generation = topology.groupName(group).generation() + 1;
+    return topology.assign(group, Assignment.first(members, members.getFirst(), generation));
   }
 
   private List<String> firstMembers(int group) {
@@ -171,6 +209,13 @@ public final class Placement {
 
   private static long moves(Topology topology) {
     return topology.groups().values().stream().filter(Assignment::moving).count();
+  }
+
+  /** A shard that a growth has left unused may never end its move, so no other waits for that. */
+  private static long movesInUse(Topology topology) {
+    return topology.groups().keySet().stream()
+        .filter(group -> topology.isInUse(group) && topology.group(group).moving())
+        .count();
   }
 
   private static boolean hasRemovedMember(Topology topology, Assignment group) {

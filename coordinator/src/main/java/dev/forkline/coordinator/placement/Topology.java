@@ -111,6 +111,14 @@ public record Topology(
     return isInUse(group) || (growth != null && group < growth.founded());
   }
 
+  /**
+   * Whether this topology is sure to name the generation of a group that an attempt copies to. A
+   * group is placed anew only before it is founded, or between two orders to grow.
+   */
+  public boolean knowsTheChildOf(long attempt, int child) {
+    return growth != null && growth.attempt() >= attempt && isFounded(child);
+  }
+
   /** How many groups there are for shards, in use or not. */
   public int shardGroups() {
     return groups.size() - 1;
@@ -332,10 +340,10 @@ public record Topology(
     return group(group).moves() == move ? assign(group, group(group).arrived()) : this;
   }
 
-  /** As it will be once every open move has ended. */
+  /** As it will be once the groups in use have ended their moves, as the others may never do. */
   public Topology settled() {
     var next = new TreeMap<>(groups);
-    next.replaceAll((_, group) -> group.arrived());
+    next.replaceAll((number, group) -> isInUse(number) ? group.arrived() : group);
     return new Topology(
         clusterId, shards, replicas, coordinators, removed, next, growth, founder, chosenPolicy);
   }

@@ -417,10 +417,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   private CompletableFuture<StewardShell.Consigned> take(Consignment part) {
-    // Only a copy of the metadata in which it is founded is sure to name the child's generation.
     Topology topology = node.metadata().topology();
     StewardShell steward =
-        topology != null && topology.isFounded(part.child()) ? steward(part.child()) : null;
+        topology != null && topology.knowsTheChildOf(part.attempt(), part.child())
+            ? steward(part.child())
+            : null;
     return steward == null ? failedFuture(LeaderShell.deposed()) : steward.take(part);
   }
 

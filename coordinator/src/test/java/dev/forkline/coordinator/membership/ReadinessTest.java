@@ -6,6 +6,8 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.growth.Growth;
+import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.GroupStatus.Role;
 import java.util.List;
@@ -53,6 +55,27 @@ class ReadinessTest {
     assertThat(Readiness.allowsLeading("c", List.of(), MOVING, true, clock)).isTrue();
     assertThat(Readiness.allowsLeading("b", unready(Role.RECOVERING), MOVING, true, clock))
         .isFalse();
+  }
+
+  @Test
+  void aNewcomerDoesNotWaitForTheMoveOfAnUnusedShard() {
+    var clock = new ClusterClock(0, () -> 0);
+    clock.align(1);
+    Topology cancelled =
+        Placement.withGroupsFor(THREE, 2, THREE.staying())
+            .with(new Growth(1, 1, 1, 2, GrowthStage.ABANDONED, 0, 2, 0, "cancelled"));
+    Topology moving =
+        Placement.next(cancelled.with(contact("d")).removing("c"), List.of("a", "b", "d"));
+    List<GroupStatus> inUse = List.of(ready(0), ready(Topology.METADATA));
+
+    assertThat(Readiness.replicaMissing("d", inUse, moving)).isNull();
+    assertThat(Readiness.allowsLeading("d", inUse, moving, true, clock)).isTrue();
+    assertThat(Readiness.replicaMissing("d", inUse, arrived(moving, 1)))
+        .isEqualTo("Shard 1: waiting to be sent a replica");
+  }
+
+  private static GroupStatus ready(int group) {
+    return new GroupStatus(group, Role.FOLLOWER, "a", 1, 1, List.of(), true, "", Map.of());
   }
 
   private static @Nullable String behind(Role role, Topology topology) {

@@ -280,6 +280,61 @@ class PlacementTest {
   }
 
   @Test
+  void unusedShardsThatCannotEndTheirMovesHoldUpNoRepair() {
+    Topology first =
+        Topology.found("test", 2, 3, List.of(contact(0, 3), contact(1, 3), contact(2, 3)));
+    Topology stuck =
+        Placement.withGroupsFor(first, 12, first.staying())
+            .with(new Growth(1, 2, 2, 12, Growth.GrowthStage.ABANDONED, 0, 12, 0, "cancelled"))
+            .with(contact(5, 3))
+            .removing("c2");
+    stuck = Placement.next(stuck, stuck.staying()).settled();
+    stuck = Placement.next(stuck, stuck.staying()).with(contact(4, 3));
+    assertThat(stuck.groups().values()).filteredOn(Assignment::moving).hasSize(Placement.MAX_MOVES);
+    List<String> alive = List.of("c0", "c4", "c5");
+
+    for (Topology next :
+        List.of(
+            Placement.next(stuck.removing("c1"), alive),
+            Placement.next(stuck, alive, List.of("c1")))) {
+      assertThat(next.group(Topology.METADATA).members()).hasSameElementsAs(alive);
+      assertThat(next.group(0).members()).hasSameElementsAs(alive);
+    }
+  }
+
+  @Test
+  void anUnusedShardThatLostItsMajorityIsPlacedAnewBetweenTwoGrowths() {
+    Topology first =
+        Topology.found("test", 1, 3, List.of(contact(0, 3), contact(1, 3), contact(2, 3)));
+    var cancelled = new Growth(1, 1, 1, 4, Growth.GrowthStage.ABANDONED, 0, 4, 0, "cancelled");
+    Topology moving =
+        Placement.withGroupsFor(first, 4, first.staying())
+            .with(cancelled)
+            .with(contact(5, 3))
+            .removing("c2");
+    moving = Placement.next(moving, moving.staying()).settled().with(contact(4, 3));
+    moving = moving.arrived(1, moving.group(1).moves());
+    Topology stuck = moving.removing("c1");
+    List<String> alive = stuck.staying();
+
+    Topology anew = Placement.withLostUnusedGroupsAnew(stuck, alive, List.of());
+
+    assertThat(anew.groups().keySet().stream().filter(group -> !anew.isFounded(group)))
+        .containsExactly(2, 3);
+    assertThat(anew.generations()).isEqualTo(2);
+    assertThat(anew.group(2).members()).hasSameElementsAs(alive);
+    assertThat(anew.group(1)).as("one that had arrived").isEqualTo(stuck.group(1));
+    assertThat(Placement.withLostUnusedGroupsAnew(anew, alive, List.of())).isEqualTo(anew);
+    assertThat(Placement.withLostUnusedGroupsAnew(moving, moving.staying(), List.of()))
+        .as("after one loss")
+        .isEqualTo(moving);
+    Topology copying = stuck.with(Growth.begin(cancelled, 1, 4, 0));
+    assertThat(Placement.withLostUnusedGroupsAnew(copying, alive, List.of())).isEqualTo(copying);
+    assertThat(copying.knowsTheChildOf(2, 2)).isTrue();
+    assertThat(stuck.knowsTheChildOf(2, 2)).as("a node that has heard of neither").isFalse();
+  }
+
+  @Test
   void anAssignmentKeepsTheTextThatOlderLineagesHave() {
     assertThat(Assignment.first(List.of("a"), "a", null))
         .hasToString("Assignment[members=[a], outgoing=[], leader=a, moves=0, moving=false]");

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt rises with each try, and over all orders
  * @param first the count with which the cluster was founded or restored
  * @param since when this stage began, by the cluster's clock
- * @param founded the groups below this number have had a leader, and are never founded again
+ * @param founded the groups below this number have had a leader. It falls only with a new generation
+ *     of the groups that it leaves out.
  * @param setback why the last attempt was given up
  */
 @Since(Formats.FOURTH)
@@ -140,6 +141,10 @@ public record Growth(
   /** A step is taken only from the very growth that it was proposed for, which this is not. */
   public Growth withReportsVoided() {
     return at(stage, since + 1, setback);
+  }
+
+  public Growth foundedOnlyBelow(int group) {
+    return new Growth(attempt, first, from, to, stage, since + 1, group, failures, setback);
   }
 
   public Growth abandoned(String why, long now) {
