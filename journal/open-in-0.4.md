@@ -41,7 +41,6 @@
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. The run that ended a node of 256 MiB with all its budgets full has not been repeated, nor has that of large `end` outputs.
 - Six seeds about copies were traced, but not replayed with their fixes.
 - Not run on this code: most outside cases, the whole checker, a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
-- Format 6 has no fixture yet.
 
 ## Whole runs of CI
 
