@@ -41,6 +41,8 @@ final class Sender extends LogAppenderBase {
   private final long term;
   private final long heartbeatNanos;
   private final RaftRpcRequestProto header;
+  private final AppendSize size;
+  private volatile boolean awaitingParts;
   private volatile @Nullable Thread thread;
   private volatile boolean answering;
   private volatile boolean lost;
@@ -66,6 +68,7 @@ final class Sender extends LogAppenderBase {
     held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
     heartbeatNanos = MILLISECONDS.toNanos(server.properties().minRpcTimeoutMs()) / 3;
+    size = new AppendSize(2 * heartbeatNanos);
     header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(server.getId().toByteString())
@@ -195,7 +198,10 @@ final class Sender extends LogAppenderBase {
       if (request == null) {
         return sendSnapshot();
       }
-      return onReply(request, call(new Message.Append(request)));
+      long sentAt = System.nanoTime();
+      Message.Reply reply = call(new Message.Append(request));
+      size.answered(request.getSerializedSize(), System.nanoTime() - sentAt);
+      return onReply(request, reply);
     } catch (RaftLogIOException | CorruptSnapshotException ours) {
       throw ours;
     } catch (IOException e) {
@@ -260,6 +266,7 @@ final class Sender extends LogAppenderBase {
   private boolean lostTouch() {
     answering = false;
     lost = true;
+    size.failed();
     unpin();
     getFollower().setNextIndex(getRaftLog().getNextIndex()); // Read no entries for the dead.
     return false;
@@ -288,7 +295,7 @@ final class Sender extends LogAppenderBase {
     }
     long counted = getServer().getRaftConf().getLogEntryIndex();
     long end = end();
-    for (long bytes = 0; next < end && bytes < EntryChunks.PART_BYTES; next++) {
+    for (long bytes = 0; next < end && bytes < size.bytes(); next++) {
       LogEntryProto entry = read(next);
       if (entry == null) {
         return null;
@@ -398,10 +405,20 @@ final class Sender extends LogAppenderBase {
     }
   }
 
+  /** An entry's first part, sent alone, would hold up the rest for a round trip. */
+  void awaitParts() {
+    awaitingParts = true;
+  }
+
+  void sendParts() {
+    awaitingParts = false;
+    notifyLogAppender();
+  }
+
   /** Ratis calls this at each commit too, when there is nothing to send. */
   @Override
   public void notifyLogAppender() {
-    if (answering && hasAppendEntries()) {
+    if (answering && !awaitingParts && hasAppendEntries()) {
       LockSupport.unpark(thread);
     }
   }
