@@ -235,7 +235,7 @@ public final class AdmissionController implements Admission {
     usageOf(namespace).called(millis);
   }
 
-  /** A namespace's oldest job is still waiting for a side thread, and has for so long. */
+  /** A namespace's oldest work still waits for a side thread or a log, and has for so long. */
   public void standing(String namespace, long waitedMillis) {
     usageOf(namespace).standing(waitedMillis);
   }

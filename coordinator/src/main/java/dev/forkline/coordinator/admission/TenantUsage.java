@@ -229,7 +229,7 @@ final class TenantUsage {
   }
 
   synchronized void standing(long millis) {
-    standingMillis = millis;
+    standingMillis = Math.max(standingMillis, millis);
   }
 
   synchronized TenantUsage live(int change) {

@@ -232,6 +232,9 @@ final class LeaderShell {
         () -> {
           queueMillis = ClusterClock.monotonicMillis() - askedAt;
           takeCensus();
+          if (leader != null) {
+            leader.surveyBacklog(node.admission()::standing);
+          }
         });
     return mailbox.takeLagMillis();
   }

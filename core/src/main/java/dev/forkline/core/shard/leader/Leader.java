@@ -49,6 +49,7 @@ import dev.forkline.core.state.WriteId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -384,7 +385,12 @@ public final class Leader {
 
   /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
   public Batch cut() {
-    return context.pendingFacts.cut();
+    return context.pendingFacts.cut(context.now());
+  }
+
+  /** Gives each namespace whose facts queue for a later batch, with how long they have. */
+  public void surveyBacklog(ObjLongConsumer<String> waitedMillis) {
+    context.pendingFacts.surveyBacklog(context.now(), waitedMillis);
   }
 
   /** Gives back all that this leader holds of its node. It takes no event afterwards. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class PendingFacts {
   private static final int SMALL_DRAFTS_PER_TARGET = 32;
 
   private static final int FACT_OVERHEAD_BYTES = 200;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** Facts that commit together. A later fact about the same subject replaces the earlier one. */
   private static final class Draft {
@@ -46,6 +48,9 @@ public final class PendingFacts {
     long bytes;
     boolean sealed;
     boolean committed;
+
+    /** When a batch was first cut without it. */
+    long leftBehindAt = NEVER;
 
     Draft(String namespace, long number) {
       this.namespace = namespace;
@@ -144,8 +149,21 @@ public final class PendingFacts {
     return overflowing;
   }
 
+  /**
+   * Gives each namespace whose facts did not fit a batch, with how long the oldest have waited
+   * since. A batch is bounded, and so is its commit's time, which therefore hides this queue.
+   */
+  public void surveyBacklog(long now, ObjLongConsumer<String> waitedMillis) {
+    queues.forEach(
+        (namespace, queue) -> {
+          if (queue.getFirst().leftBehindAt != NEVER) {
+            waitedMillis.accept(namespace, now - queue.getFirst().leftBehindAt);
+          }
+        });
+  }
+
   /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
-  public Batch cut() {
+  public Batch cut(long now) {
     invariant(inFlight == null, "one batch is in flight at a time", "cut");
     var taken = new ArrayList<Draft>();
     var facts = new ArrayList<Fact>();
@@ -172,6 +190,14 @@ public final class PendingFacts {
       queues.remove(first.namespace);
       if (!queue.isEmpty()) {
         queues.put(first.namespace, queue);
+      }
+    }
+    for (Deque<Draft> queue : queues.values()) {
+      for (Draft left : queue.reversed()) {
+        if (left.leftBehindAt != NEVER) {
+          break;
+        }
+        left.leftBehindAt = now;
       }
     }
     inFlight = taken;

@@ -6,7 +6,9 @@ import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PendingFactsTest {
@@ -14,6 +16,7 @@ class PendingFactsTest {
 
   private final PendingFacts pendingFacts = new PendingFacts();
   private final List<String> done = new ArrayList<>();
+  private long now;
 
   @Test
   void aNeighbourGoesWithTheNextBatchHoweverMuchIsQueued() {
@@ -57,13 +60,38 @@ class PendingFactsTest {
   @Test
   void anActionNeedsABatchThatIsCutAfterIt() {
     decide("quiet", "q1", 0);
-    pendingFacts.cut();
+    pendingFacts.cut(now);
     pendingFacts.then("quiet", () -> done.add("late"));
     pendingFacts.committed();
     assertThat(done).containsExactly("q1");
 
     assertThat(commit()).isEmpty();
     assertThat(done).containsExactly("q1", "late");
+  }
+
+  @Test
+  void aBacklogIsAsOldAsItsOldestFactsAndOnlyItsOwnNamespaces() {
+    List.of("h1", "h2", "h3").forEach(name -> decide("heavy", name, LARGE));
+    decide("quiet", "q1", 0);
+    assertThat(backlogAt(100)).isEmpty();
+
+    commit();
+    decide("heavy", "h4", LARGE);
+    decide("quiet", "q2", 0);
+    assertThat(backlogAt(600)).isEqualTo(Map.of("heavy", 500L));
+    commit();
+    assertThat(backlogAt(1_100)).isEqualTo(Map.of("heavy", 1_000L));
+    commit();
+    assertThat(backlogAt(1_200)).isEqualTo(Map.of("heavy", 600L));
+    commit();
+    assertThat(backlogAt(1_300)).isEmpty();
+  }
+
+  private Map<String, Long> backlogAt(long time) {
+    now = time;
+    var waits = new HashMap<String, Long>();
+    pendingFacts.surveyBacklog(now, waits::put);
+    return waits;
   }
 
   private void decide(String namespace, String name, int bytes) {
@@ -73,7 +101,7 @@ class PendingFactsTest {
   }
 
   private List<String> commit() {
-    List<Fact> facts = pendingFacts.cut().facts();
+    List<Fact> facts = pendingFacts.cut(now).facts();
     pendingFacts.committed();
     return facts.stream().map(fact -> ((Fact.KeyFreed) fact).id().digest()).toList();
   }
