@@ -547,29 +547,39 @@ function earlyReads(calls, finals) {
 }
 
 /**
- * For each attempt, the time so far that used none of retry_for: for up to a minute, that of each 429 that came within a
- * minute after one of its server's extra calls.
+ * For each attempt, the time so far that used none of retry_for: for up to a minute, that of each failure while its server
+ * had an extra call open, and of each 429 within a minute after one.
  */
 export function sparedBefore(attempts, extras) {
   let [sum, until] = [0, Infinity];
   return attempts.map((call, i) => {
-    const { status, arrived, replied } = attempts[i - 1] ?? {};
-    if (status !== 429 || replied > until) return sum;
-    if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + MINUTE)) return sum;
+    if (!i) return sum;
+    const { status, arrived, replied } = attempts[i - 1];
+    const aftermath = status === 429 ? MINUTE : DELIVERY;
+    if (replied > until) return sum;
+    if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + aftermath)) return sum;
     until = Math.min(until, replied + MINUTE + DELIVERY);
     return (sum += call.arrived - arrived);
   });
 }
 
-/** For each attempt, the time so far of refusals that a lost call can have caused, for one time-out of its tool. */
+/**
+ * For each attempt, the time so far of refusals that a lost call can have caused, for one time-out of its tool, and of
+ * those whose question about copies can have met a shard with no leader.
+ */
 export function copiedBefore(attempts, timeoutMs, history) {
   let sum = 0;
   return attempts.map((call, i) => {
     const last = attempts[i - 1];
-    if (last && history.mayHaveLostCalls(last.arrived - timeoutMs, last.replied ?? last.arrived))
-      sum += call.arrived - last.arrived;
+    if (last && history.mayHaveLostCalls(last.arrived - timeoutMs, call.arrived)) sum += call.arrived - last.arrived;
     return sum;
   });
+}
+
+/** Joins such running sums. A gap between two attempts that has several excuses counts once. */
+export function onceEach(...sums) {
+  let total = 0;
+  return sums[0].map((_, i) => (total += Math.max(...sums.map((sum) => sum[i] - (sum[i - 1] ?? 0)))));
 }
 
 function failure({ rule, history, extrasAt }, { name, final, own, tries }, step, entry, next, turn) {
@@ -606,7 +616,7 @@ function failure({ rule, history, extrasAt }, { name, final, own, tries }, step,
   const stalled = stallsBefore(name, attempts, history);
   const spared = sparedBefore(attempts, extrasAt.get(TOOLS[step.tool].server) ?? []);
   const copied = copiedBefore(attempts, millis(TOOLS[step.tool].timeout ?? "30s"), history);
-  const excused = attempts.map((_, i) => stalled[i] + spared[i] + copied[i]);
+  const excused = onceEach(stalled, spared, copied);
   const overdue = attempts.filter(
     (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + excused[i],
   );

@@ -495,7 +495,7 @@ const JUDGES = {
     if (!ended(final?.status)) return;
     for (const [index, [id, [, holds]]] of Object.entries(TABLES[play.facts.rule].rows).entries()) {
       const [entry = {}, calls] = [final.steps[index], (callsOf.get(play.id) ?? []).filter(({ step }) => step === id)];
-      const fine = holds(entry, calls);
+      const fine = holds(entry, calls, final);
       if (
         fine ||
         history.calm(play.began, play.log.at(-1).answered) ||

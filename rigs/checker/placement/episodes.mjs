@@ -60,7 +60,9 @@ async function spread(d) {
     }
     while (cluster.coordinators.length < COORDINATORS) {
       const region = regionAt(cluster.coordinators.length);
-      await cluster.ready(Object.assign(cluster.add(fieldsOf(region)), { region }));
+      const added = Object.assign(cluster.add(fieldsOf(region)), { region });
+      d.note("add", added);
+      await cluster.ready(added);
     }
     await place(d, { replicas: 5 });
     await sleep(3000);

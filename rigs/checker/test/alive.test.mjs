@@ -12,7 +12,7 @@ import { doctor } from "../doctor.mjs";
 import { FORGERIES as FIRINGS } from "../firings/forgeries.mjs";
 import { documents as firings } from "../firings/scene.mjs";
 import { historyOf, shardOf } from "../history.mjs";
-import { copiedBefore, sparedBefore, stallsBefore } from "../newer/check.mjs";
+import { copiedBefore, onceEach, sparedBefore, stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
 import { documentsOf } from "../ops/play.mjs";
 import { definitions } from "../ops/workload.mjs";
@@ -132,7 +132,7 @@ test("a backoff is not charged to retry_for from where a stopped leader cut it s
   assert.equal(stallWith(cut, late, electedIn(1 - shardOf("default/a", 2))), 13_600);
 });
 
-test("only a 429 that follows a guess is spared, and only for a minute", () => {
+test("only a failure beside a guess, or a 429 after one, is spared, and only for a minute", () => {
   const sparedWith = (status, guessedAt) => {
     const attempts = [0, 30_000, 62_000, 70_000].map((at) => ({ status, arrived: at, replied: at }));
     return sparedBefore(
@@ -142,14 +142,19 @@ test("only a 429 that follows a guess is spared, and only for a minute", () => {
   };
   assert.equal(sparedWith(429, [-1, 50_000]), 62_000);
   assert.equal(sparedWith(429, [-61_000]), 0);
-  assert.equal(sparedWith(503, [-1]), 0);
+  assert.equal(sparedWith(503, [-1001]), 0);
+  assert.equal(sparedWith(503, [-1]), 30_000);
 });
 
-test("a refusal is given back only for one time-out after an election", () => {
+test("a gap with several excuses is excused once", () => {
+  assert.deepEqual(onceEach([0, 4000, 4000], [0, 5000, 5000], [0, 5000, 7000]), [0, 5000, 7000]);
+});
+
+test("a refusal is given back only around an election, and for one time-out after it", () => {
   const terms = [1, 1, 2, 2].map((term, nth) => ({ from: 10_000 * nth, to: 10_000 * nth + 1, shards: [term] }));
   const history = historyOf({ spans: [], lags: [], toolLags: [], episodes: [], canaries: [], terms });
   const attempts = [5000, 9000, 21_000, 24_000, 30_000].map((at) => ({ arrived: at, replied: at }));
-  assert.deepEqual(copiedBefore(attempts, 3000, history), [0, 0, 0, 3000, 3000]);
+  assert.deepEqual(copiedBefore(attempts, 3000, history), [0, 0, 12_000, 15_000, 15_000]);
 });
 
 test("a workflow's shard is the one that the product's Sharding gives", () => {
