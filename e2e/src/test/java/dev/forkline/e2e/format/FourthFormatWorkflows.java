@@ -108,7 +108,7 @@ record FourthFormatWorkflows(Api api, ToolServer tools) {
     await("both open members are in doubt").until(() -> group.state().path("doubts").size() == 2);
     group.resolve("outcome: 'not_applied'").is(200);
     group.resolve("outcome: 'not_applied'").is(200);
-    workflow("large-open").resolve("outcome: 'not_applied'").is(200);
+    workflow("large-open").entersDoubt().resolve("outcome: 'not_applied'").is(200);
     workflow("doubted-batch").resolve("outcome: 'not_applied', index: 2").is(200);
   }
 
