@@ -229,6 +229,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [Bugs that testing found](bugs-found.md)
 - [Every fix, by release](fixes-by-release.md)
 - [The testers' cases, run as a whole](final-cases.md)
+- [The same cases on 0.4](outside-cases-0.4.md)
 - [The last fault runs before 0.3.0](final-fault-runs.md)
 - [Testing the fixes of the known wrong answers](testing-the-third-release.md)
 - [Testing the fixes that followed 76b0e516](testing-the-fixes.md)

@@ -40,7 +40,8 @@
 - These have no figure by themselves: 12 shards, `Prefer: wait`, the guard's sums, the trim of gossip, the workers' strain, and two cuts of garbage.
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. The run that ended a node of 256 MiB with all its budgets full has not been repeated, nor has that of large `end` outputs.
 - Six seeds about copies were traced, but not replayed with their fixes.
-- Not run on this code: most outside cases, the whole checker, a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
+- [The outside cases](outside-cases-0.4.md) ran whole on `7b6b7031`, and not since. `stalls/failover-on-full-cores` with 24 shards needs a quiet machine.
+- Not run on this code: the whole checker, a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
 
 ## Whole runs of CI
 
@@ -56,12 +57,3 @@
 | `538322fe`, beside other work | 35 min | Lint, an outdated hint in `DocumentsTest`, and a race that 2,000 seeds had reached only by luck |
 | `4f5a945e`, alone | 25.4 min | Two of 6,839: `PipelineTest` left an empty folder, which `--prune` now refuses, and the checker's saved record had no case for V241. |
 | `4ede5dca`, alone | 25.5 min | Nothing. The 15 outside cases of `early`, `reports` and `firstmonth` then held on it, and `forkline demo` passed. |
-
-## The outside cases on `2b6af956`
-
-97 of them ran once, ten at a time, and 94 held, among them all 15 of `early`, `reports` and `firstmonth`. `forkline demo` ran beside them, with no mismatch.
-
-| Case | Why it did not hold |
-| --- | --- |
-| `clients/silenced-alert-runs-again`, `known/founder-captures-workers` | They [cannot hold](final-cases.md), and did not on 0.3. |
-| `calls/cancel-deletes-the-collection` | Its job must start on a guess, which [now needs `uncached`](bugs/VW1.md). A copy with that one field held. Nobody else has checked the copy. |
