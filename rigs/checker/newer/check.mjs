@@ -9,7 +9,7 @@ import { argumentsOf, isWrite, millis, PREPARED, RUNBOOKS, TOOLS, valueAt } from
 
 /** What the documents allow for a reply to travel, and for two coordinators' clocks to differ. */
 const [DELIVERY, CLOCKS] = [1000, 400];
-const [MINUTE, SHORTEST_TIMEOUT] = [60_000, 600];
+const [MINUTE, SHORTEST_TIMEOUT, QUICKEST_COMMIT] = [60_000, 600, 2];
 const nameOf = ({ ns, wf }) => `${ns}/${wf}`;
 const least = (list, of) => list.reduce((low, item) => Math.min(low, of(item)), Infinity);
 const countOf = (state) => (state.steps_from ?? 0) + state.steps.length;
@@ -536,29 +536,32 @@ function guessesAndHedges(calls) {
   return [...reads.values()].flatMap((list) => list.filter((call, i) => call.guess || isHedge(call, list[i - 1])));
 }
 
-/** An early read has no mark either. It comes before a call of an earlier step has been answered. */
+/** An early read has no mark either. It comes before a reply to an earlier step can have been committed. */
 function earlyReads(calls, finals) {
   return [...groupBy(calls, nameOf)].flatMap(([name, own]) => {
     const placeOf = (call) => RUNBOOKS[finals.get(name)?.runbook]?.steps.findIndex(({ id }) => id === call.step);
     return own.filter(
-      (call) => !call.key && own.some((other) => placeOf(other) < placeOf(call) && call.arrived < other.replied),
+      (call) =>
+        !call.key &&
+        own.some((other) => placeOf(other) < placeOf(call) && call.arrived < other.replied + QUICKEST_COMMIT),
     );
   });
 }
 
 /**
  * For each attempt, the time so far that used none of retry_for: for up to a minute, that of each failure while its server
- * had an extra call open, and of each 429 within a minute after one.
+ * had an extra call open, and of each 429 within a minute after one. That minute stands still in the cluster's `stalls`.
  */
-export function sparedBefore(attempts, extras) {
+export function sparedBefore(attempts, extras, stalls) {
   let [sum, until] = [0, Infinity];
   return attempts.map((call, i) => {
     if (!i) return sum;
     const { status, arrived, replied } = attempts[i - 1];
     const aftermath = status === 429 ? MINUTE : DELIVERY;
-    if (replied > until) return sum;
+    const served = replied - stalls[i - 1];
+    if (served > until) return sum;
     if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + aftermath)) return sum;
-    until = Math.min(until, replied + MINUTE + DELIVERY);
+    until = Math.min(until, served + MINUTE + DELIVERY);
     return (sum += call.arrived - arrived);
   });
 }
@@ -614,7 +617,7 @@ function failure({ rule, history, extrasAt }, { name, final, own, tries }, step,
     rule("the tool gets the whole of retry_for", over - Math.max(turn, attempts[0].arrived) >= limit - 300, where);
   // After an outage, a last attempt is fair. A whole new series is not.
   const stalled = stallsBefore(name, attempts, history);
-  const spared = sparedBefore(attempts, extrasAt.get(TOOLS[step.tool].server) ?? []);
+  const spared = sparedBefore(attempts, extrasAt.get(TOOLS[step.tool].server) ?? [], stalled);
   const copied = copiedBefore(attempts, millis(TOOLS[step.tool].timeout ?? "30s"), history);
   const excused = onceEach(stalled, spared, copied);
   const overdue = attempts.filter(

@@ -133,14 +133,16 @@ test("a backoff is not charged to retry_for from where a stopped leader cut it s
 });
 
 test("only a failure beside a guess, or a 429 after one, is spared, and only for a minute", () => {
-  const sparedWith = (status, guessedAt) => {
+  const sparedWith = (status, guessedAt, stalls = [0, 0, 0, 0]) => {
     const attempts = [0, 30_000, 62_000, 70_000].map((at) => ({ status, arrived: at, replied: at }));
     return sparedBefore(
       attempts,
       guessedAt.map((at) => ({ arrived: at, replied: at })),
+      stalls,
     ).at(-1);
   };
   assert.equal(sparedWith(429, [-1, 50_000]), 62_000);
+  assert.equal(sparedWith(429, [-1, 50_000], [0, 20_000, 20_000, 20_000]), 70_000);
   assert.equal(sparedWith(429, [-61_000]), 0);
   assert.equal(sparedWith(503, [-1001]), 0);
   assert.equal(sparedWith(503, [-1]), 30_000);
