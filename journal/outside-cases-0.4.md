@@ -6,8 +6,8 @@ All 287 of [the testers' cases](final-cases.md) ran once on 7b6b7031, unchanged,
 
 Six to nine ran at once on ten cores, beside builds, for 50 minutes. Those cores were 91% busy, which was more than we had meant. `stalls` and `record6` ran first, four at once.
 
-The first 15 of the rest took 3.5 minutes, mostly to start JVMs. So 226 light cases then ran their nodes with `-XX:TieredStopAtLevel=1`, and all but about 40 had the caches of `forkline train`, as a release has.
-`core`, `heavy`, `stress`, `stalls`, `record6` and those that fill a heap kept both compilers. A hook copied the nodes' logs before each case deleted them, except in those first two folders.
+The first 15 of the rest took 3.5 minutes, mostly to start JVMs. So 226 light cases then ran their nodes with `-XX:TieredStopAtLevel=1`. All but the first 50 or so had the caches of `forkline train`, as a release has.
+`core`, `heavy`, `stress`, `stalls`, `record6` and those that fill a heap kept both compilers. A hook copied the nodes' logs before each case deleted them, except in the first runs of `stalls` and `record6`.
 
 ## The product was wrong
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt rises with each try, and over all orders
  * @param first the count with which the cluster was founded or restored
  * @param since when this stage began, by the cluster's clock
- * @param founded the groups below this number have had a leader. It falls only with a new generation
- *     of the groups that it leaves out.
+ * @param founded the groups below this number have had a leader. It falls only with a new
+ *     generation of the groups that it leaves out.
  * @param setback why the last attempt was given up
  */
 @Since(Formats.FOURTH)
