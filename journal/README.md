@@ -122,6 +122,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [Timers across clocks](clocks.md)
 - [A catalog on every node, and on no step's path](metadata.md)
 - [Surviving the loss of a region](regions.md)
+- [How much a far follower can take](far-followers.md)
 - [Shards that grow](growth.md)
 
 ### Storage, formats and backups

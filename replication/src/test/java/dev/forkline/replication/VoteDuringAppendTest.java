@@ -32,9 +32,17 @@ class VoteDuringAppendTest extends ClusterStory {
     var heartbeat =
         AppendEntriesRequestProto.newBuilder().setServerRequest(from("a")).setLeaderTerm(term);
     cluster.await("b to follow", () -> b.onAppend(heartbeat.build()) instanceof Message.Appended);
+
+    cluster.await("a vote to overtake an append", () -> overtakes(b, log, heartbeat.build()));
+  }
+
+  /** False if one of Ratis's own threads asked for the log first, and so held the append back. */
+  private boolean overtakes(Engine b, RaftLogBase log, AppendEntriesRequestProto heartbeat)
+      throws Exception {
+    long term = heartbeat.getLeaderTerm();
     var last = log.getLastEntryTermIndex();
     var entry = log.get(b.membersIndex()).toBuilder().setTerm(term).setIndex(last.getIndex() + 1);
-    var request = heartbeat.setPreviousLog(last.toProto()).addEntries(entry).build();
+    var request = heartbeat.toBuilder().setPreviousLog(last.toProto()).addEntries(entry).build();
     var vote =
         RequestVoteRequestProto.newBuilder()
             .setServerRequest(from("c"))
@@ -42,18 +50,29 @@ class VoteDuringAppendTest extends ClusterStory {
             .setCandidateLastEntry(last.toProto());
     var append = new FutureTask<>(() -> b.onAppend(request));
 
+    boolean passedTheCheck;
     try (var _ = log.readLock()) { // This thread can still read the log, and nobody can write it.
       Thread appending = Thread.ofPlatform().daemon().start(append);
-      cluster.await("the entry to have passed the check", () -> isAboutToWrite(appending));
-      assertThat(b.onVote(vote.build()).granted()).isTrue();
+      cluster.await(
+          "the append to wait for the log",
+          () -> waitsIn(appending, "appendImpl") || waitsIn(appending, "readLock"));
+      passedTheCheck = waitsIn(appending, "appendImpl");
+      if (passedTheCheck) {
+        assertThat(b.onVote(vote.build()).granted()).isTrue();
+      }
     }
 
-    assertThat(append.get()).isNotInstanceOf(Message.Appended.class);
+    Message.Reply reply = append.get();
+    if (passedTheCheck) {
+      assertThat(reply).isNotInstanceOf(Message.Appended.class);
+    }
+    return passedTheCheck;
   }
 
-  private static boolean isAboutToWrite(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("appendImpl"));
+  private static boolean waitsIn(Thread thread, String method) {
+    var frames =
+        Arrays.stream(thread.getStackTrace()).map(StackTraceElement::getMethodName).toList();
+    return frames.contains("park") && frames.contains(method);
   }
 
   private RaftRpcRequestProto from(String node) {
