@@ -2,11 +2,14 @@ package dev.forkline.replication;
 
 import static dev.forkline.replication.Cluster.GROUP;
 import static dev.forkline.replication.Cluster.succeeds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.wire.Message;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -51,6 +54,33 @@ class LogTest extends ClusterStory {
     cluster.commit("after");
     cluster.start("a");
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aLargeEntryLeavesTheHeapOfAnIdleLeaderAndStillReachesALateFollower() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.lead("a");
+    cluster.kill("c");
+    cluster.commit("x".repeat(3 << 20)); // The segment that c needs next may stay.
+    String text = "0123456789ab".repeat(600_000);
+
+    WeakReference<byte[]> entry = commitAsBytes(text);
+    cluster.await(
+        "the entry to be collected",
+        () -> {
+          System.gc();
+          return entry.refersTo(null);
+        });
+
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  private WeakReference<byte[]> commitAsBytes(String text) throws Exception {
+    byte[] entry = text.getBytes(ISO_8859_1);
+    requireNonNull(cluster.host("a").log(GROUP)).append(cluster.status("a").term(), entry).get();
+    cluster.acknowledged.add(text);
+    return new WeakReference<>(entry);
   }
 
   @Test

@@ -24,16 +24,26 @@ final class EntryChunks {
 
   private final List<ByteString> collected = new ArrayList<>();
 
-  static List<ByteString> split(long term, byte[] entry) {
+  /**
+   * The last records stay in the log's open segment, perhaps for good. Those of a larger entry are
+   * copies, or they would keep all of it on the heap.
+   */
+  static List<ByteString> split(long term, byte[] entry, long segmentBytes) {
     int count = Math.max(1, Math.ceilDiv(entry.length, PART_BYTES));
     var parts = new ArrayList<ByteString>(count);
     for (int part = 0; part < count; part++) {
       int length = Math.min(PART_BYTES, entry.length - part * PART_BYTES);
       var header = ByteBuffer.allocate(HEADER_BYTES);
       header.put(FORMAT).putLong(term).put((byte) part).put((byte) count);
-      parts.add(
-          UnsafeByteOperations.unsafeWrap(header.array())
-              .concat(UnsafeByteOperations.unsafeWrap(entry, part * PART_BYTES, length)));
+      int from = part * PART_BYTES;
+      boolean isCopy =
+          entry.length > Math.max(segmentBytes, PART_BYTES)
+              && (part == count - 1 || entry.length - from <= segmentBytes);
+      ByteString data =
+          isCopy
+              ? ByteString.copyFrom(entry, from, length)
+              : UnsafeByteOperations.unsafeWrap(entry, from, length);
+      parts.add(UnsafeByteOperations.unsafeWrap(header.array()).concat(data));
     }
     return parts;
   }

@@ -95,6 +95,11 @@ final class RatisThrift implements AutoCloseable {
     own.close();
   }
 
+  /** Ratis looks only as it closes a segment, when the latest are not applied yet, and so stay. */
+  void dropAppliedSegments() {
+    evict(division.getRaftLog());
+  }
+
   private static void evict(RaftLog log) {
     try {
       call(log, "checkAndEvictCache");

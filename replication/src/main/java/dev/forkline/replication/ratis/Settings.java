@@ -22,6 +22,10 @@ import org.apache.ratis.util.TimeDuration;
 final class Settings {
   private static final long MAX_SEGMENT_BYTES = 2 << 20;
 
+  /** Each replica's open segment stays on the heap. It is smaller on a heap under 1 GiB. */
+  private static final long HEAPS_SEGMENT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, EntryChunks.PART_BYTES, MAX_SEGMENT_BYTES);
+
   /** A newcomer counts towards commits once it is this close, so a wide gap would stall them. */
   static final int CATCH_UP_GAP = 50;
 
@@ -70,11 +74,10 @@ final class Settings {
   }
 
   static long segmentBytes(Tuning tuning) {
-    return Math.min(MAX_SEGMENT_BYTES, tuning.snapshotEveryBytes());
+    return Math.min(HEAPS_SEGMENT_BYTES, tuning.snapshotEveryBytes());
   }
 
   private static void log(RaftProperties properties, Tuning tuning) {
-    // The open segment, and the one before it, stay on the heap.
     var segment = SizeInBytes.valueOf(segmentBytes(tuning));
     Log.setSegmentSizeMax(properties, segment);
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1)); // See LogFiles.stretchSegment.

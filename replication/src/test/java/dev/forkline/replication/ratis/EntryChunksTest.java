@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
 class EntryChunksTest {
@@ -11,9 +13,8 @@ class EntryChunksTest {
 
   @Test
   void anEntryThatADeposedLeaderLeftHalfLoggedIsNeverApplied() throws IOException {
-    assertThat(parts.add(EntryChunks.split(1, new byte[EntryChunks.PART_BYTES + 1]).getFirst()))
-        .isNull();
-    assertThat(parts.add(EntryChunks.split(2, new byte[] {7}).getFirst()))
+    assertThat(parts.add(split(1, new byte[EntryChunks.PART_BYTES + 1]).getFirst())).isNull();
+    assertThat(parts.add(split(2, new byte[] {7}).getFirst()))
         .isEqualTo(ByteBuffer.wrap(new byte[] {7}));
   }
 
@@ -21,15 +22,17 @@ class EntryChunksTest {
   void anEntryOfOnePartIsAppliedWithoutACopy() throws IOException {
     byte[] entry = new byte[1000];
 
-    assertThat(parts.add(EntryChunks.split(1, entry).getFirst()))
-        .extracting(ByteBuffer::array)
-        .isSameAs(entry);
+    assertThat(parts.add(split(1, entry).getFirst())).extracting(ByteBuffer::array).isSameAs(entry);
   }
 
   @Test
   void anEntryWhoseMiddleWasRefusedIsNeverApplied() throws IOException {
-    var records = EntryChunks.split(1, new byte[3 * EntryChunks.PART_BYTES]);
+    var records = split(1, new byte[3 * EntryChunks.PART_BYTES]);
     assertThat(parts.add(records.getFirst())).isNull();
     assertThat(parts.add(records.getLast())).isNull();
+  }
+
+  private static List<ByteString> split(long term, byte[] entry) {
+    return EntryChunks.split(term, entry, EntryChunks.PART_BYTES);
   }
 }
