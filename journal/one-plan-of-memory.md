@@ -39,4 +39,15 @@ In each run, 2,000 workflows built 3.8 MB at the same moment, on three coordinat
 | An `include`'s arguments, and its output | They lived. |
 | The arguments of an undo, a hint, a `together`, `on_end`, and a write with a shared key | They lived. |
 
-Not tried: a `settle`'s arguments, an `until`, and the rounds of a `repeat`.
+## A second trial
+
+It was by a model that had not written the plan, on three shared cores. Each row ran once, for about 45 s, with 2,000 workflows and three coordinators of 1 GiB. Few had ended by then.
+
+| Where 3.8 MB are built | Result |
+| --- | --- |
+| A `settle`'s output | **Two coordinators died.** [Mended](bugs/checks-took-no-room.md), and all three then lived. |
+| The runbook's output; a `settle`'s arguments; an `until`; an approval's `notify` | They lived. |
+| An `end` step's output; a `repeat`'s `while` and writes | They lived, with one killed and restarted meanwhile. |
+
+One coordinator of 256 MiB then met long approvals, wide objects, tiny objects, large outputs, large arguments of writes and of reads, wide loops, doubts, large definitions, large inputs and unread answers, all at once.
+**It died** of [the log's cache](bugs/log-cache-in-no-budget.md), which is mended. The budgets of pools and peers stayed empty, and those of requests nearly so.
