@@ -71,20 +71,34 @@ public record Repository(Bucket bucket, String cluster) {
         .toList();
   }
 
-  /** Null if it is missing or damaged. */
+  /** Null if it is missing or damaged. A cluster can read all that it has written itself. */
   @Nullable BackupIndex index(BackupId id) throws IOException {
+    return indexIn(bucket.get(backupsFolder() + id.name()), id);
+  }
+
+  /** The same, but it fails for one that a later release seems to have written. */
+  @Nullable BackupIndex indexToRestore(BackupId id) throws IOException {
     byte[] bytes = bucket.get(backupsFolder() + id.name());
-    if (bytes == null || bytes.length == 0) {
-      return null;
-    }
-    try {
-      return Codec.decode(bytes, BackupIndex.class);
-    } catch (UncheckedIOException damaged) {
-      return null;
-    } catch (IllegalArgumentException newer) {
+    if (bytes != null && isOfALaterFormat(bytes)) {
       throw new IOException(
-          "Backup %s in %s cannot be read. %s".formatted(id.name(), bucket, newer.getMessage()),
-          newer);
+          "Backup %s in %s has format %d, and this version of Forkline reads format %d. Upgrade this node."
+              .formatted(id.name(), bucket, Codec.formatOf(bytes), Formats.NEWEST));
+    }
+    return indexIn(bytes, id);
+  }
+
+  /** Nearly any first byte names a later format, but junk lacks the {@link Codec}'s second. */
+  private static boolean isOfALaterFormat(byte[] bytes) {
+    return bytes.length > 1 && Codec.formatOf(bytes) > Formats.NEWEST && bytes[1] == 'P';
+  }
+
+  /** An index has no hash, so its id is compared with its name. */
+  private static @Nullable BackupIndex indexIn(byte @Nullable [] bytes, BackupId id) {
+    try {
+      BackupIndex index = bytes == null ? null : Codec.decode(bytes, BackupIndex.class);
+      return index != null && id.equals(index.id()) ? index : null;
+    } catch (UncheckedIOException | IllegalArgumentException damaged) {
+      return null;
     }
   }
 

@@ -72,7 +72,7 @@ public final class StoredBackup {
   /** Null if its index or a recipe is missing or damaged. */
   private static @Nullable StoredBackup open(
       Repository repository, BackupId id, List<BackupId> passedOver) throws IOException {
-    BackupIndex index = repository.index(id);
+    BackupIndex index = repository.indexToRestore(id);
     if (index == null) {
       return null;
     }

@@ -1,10 +1,14 @@
 package dev.forkline.coordinator.bucket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -68,6 +72,44 @@ class DamageTest {
     backUp(files(KIB), 3);
     assertThat(numbers()).containsExactly(3L, 4L, 5L);
     assertThat(bucket.objects).as("an index, a recipe and a chunk of each").hasSize(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zeros", "text", "format", "another's"})
+  void aDamagedIndexStopsNoBackupAndLeavesInItsTurn(String harm) throws IOException {
+    backUp(files(KIB), 2);
+    backUp(files(KIB), 2);
+    harmTheLastIndex(harm);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(backUp(files(KIB), 2)).isTrue();
+    }
+
+    assertThat(numbers()).containsExactly(4L, 5L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zeros", "text", "another's"})
+  void aRestorePassesOverADamagedIndex(String harm) throws IOException {
+    TestFiles first = files(KIB);
+    backUp(first, 2);
+    backUp(files(KIB), 2);
+    harmTheLastIndex(harm);
+
+    StoredBackup newest = StoredBackup.newest(repository, _ -> true);
+
+    assertThat(newest.passedOver()).extracting(BackupId::number).containsExactly(2L);
+    assertThat(TestFiles.restored(newest, directory)).isEqualTo(first.joined());
+  }
+
+  @Test
+  void aRestoreDoesNotPassOverALaterReleasesBackup() throws IOException {
+    backUp(files(KIB), 2);
+    backUp(files(KIB), 2);
+    harmTheLastIndex("format");
+
+    assertThatThrownBy(() -> StoredBackup.newest(repository, _ -> true))
+        .hasMessageContaining("Upgrade this node");
   }
 
   @Test
@@ -177,6 +219,19 @@ class DamageTest {
 
   private List<Long> numbers() throws IOException {
     return repository.backups().stream().map(BackupId::number).toList();
+  }
+
+  private void harmTheLastIndex(String harm) throws IOException {
+    List<String> keys =
+        repository.backups().stream().map(id -> "mine/backups/" + id.name()).toList();
+    byte[] bytes = requireNonNull(bucket.get(keys.getLast())).clone();
+    switch (harm) {
+      case "zeros" -> Arrays.fill(bytes, (byte) 0);
+      case "text" -> bytes = "<html>Blocked</html>".getBytes(UTF_8);
+      case "format" -> bytes[0] = (byte) (Formats.NEWEST + 1);
+      default -> bytes = requireNonNull(bucket.get(keys.getFirst()));
+    }
+    bucket.put(keys.getLast(), bytes);
   }
 
   private void flipABit() {
