@@ -332,8 +332,20 @@ final class ConfigReader {
       mistake("token", "or \"token_file\" must be given, and not both");
     } else if (local && !tokenFile.isEmpty()) {
       token = secretIn("token_file", path(tokenFile));
+    } else if (!Variables.isMisspeltIn(field("token"))) { // That has been said.
+      refuseGuessable("token", token);
     }
     return token;
+  }
+
+  /** Whether they come from the config, a variable or a file. */
+  private void refuseGuessable(String field, String secrets) {
+    List<String> lines = ClusterTokens.linesOf(secrets);
+    if (lines.stream().anyMatch(line -> line.startsWith("#"))) {
+      mistake(field, "has a line that starts with #. Each is a secret, so take comments out");
+    } else if (lines.stream().anyMatch(Variables::isUnfilled)) {
+      mistake(field, "has a line that looks like a variable. Put the secret itself there");
+    }
   }
 
   private String secretIn(String field, Path secrets) {
@@ -341,9 +353,8 @@ final class ConfigReader {
       String text = Files.readString(secrets).replace("\uFEFF", "").strip();
       if (text.isEmpty()) {
         mistake(field, "names " + secrets + ", which is empty");
-      } else if (ClusterTokens.linesOf(text).stream().anyMatch(line -> line.startsWith("#"))) {
-        mistake(field, "has a line that starts with #. Each is a secret, so take comments out");
       }
+      refuseGuessable(field, text);
       return text;
     } catch (IOException e) {
       mistake(field, "names " + secrets + ", which cannot be read as UTF-8 text");

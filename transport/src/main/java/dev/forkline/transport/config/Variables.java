@@ -26,6 +26,8 @@ record Variables(Map<String, String> environment, BiConsumer<String, String> mis
   private static final Pattern OTHER_SPELLING =
       Pattern.compile("\\$\\{[\\w.:{ -]+}|\\$\\(\\w+\\)|^\\$[A-Z_]+(/|$)");
 
+  private static final Pattern UNFILLED = Pattern.compile("\\$(\\{.+}|\\(.+\\)|[A-Z_][A-Z0-9_]*)");
+
   /** A variable has no type, so its field says whether 007 is a number or a name. */
   private static final class Filled extends TextNode {
     private static final long serialVersionUID = 1;
@@ -51,6 +53,11 @@ record Variables(Map<String, String> environment, BiConsumer<String, String> mis
   /** Taken as it stands, such a text would make a token that anyone can guess. */
   static boolean isMisspeltIn(JsonNode value) {
     return !gave(value) && OTHER_SPELLING.matcher(value.asText()).find();
+  }
+
+  /** Whether the whole text is a variable that some other program should have filled in. */
+  static boolean isUnfilled(String text) {
+    return UNFILLED.matcher(text).matches();
   }
 
   JsonNode putInto(JsonNode config) {

@@ -83,6 +83,21 @@ class VariablesTest {
   }
 
   @Test
+  void aGuessableTokenIsRefusedWhereverItComesFrom() throws IOException {
+    for (String text :
+        new String[] {"one\n# new", "${T}", "${T:?unset}", "$(T)", "$(cat t)", "one\n$K8S_T"}) {
+      Files.writeString(directory.resolve("t"), text);
+      String inPlace = "token: \"%s\"".formatted(text.replace("\n", "\\n"));
+      for (String field : new String[] {inPlace, "token: ${env:T}", "token_file: t"}) {
+        assertThatThrownBy(() -> read(LEAST + field, Map.of("T", text)), "%s in %s", text, field)
+            .hasMessageFindingMatch("looks like a variable|take comments out")
+            .message()
+            .hasLineCount(1);
+      }
+    }
+  }
+
+  @Test
   void aVariableThatIsNoNumberIsRefused() {
     for (String text : new String[] {"", "3.5", "three", "-1", "4294967299"}) {
       assertThatThrownBy(() -> read(LEAST + "token: t\nshards: ${env:N}\n", Map.of("N", text)))
