@@ -9,10 +9,12 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server has shown a few slots, and slow guesses hold all that one confirmed read leaves. */
 class CrowdedServerTest {
@@ -204,6 +206,71 @@ class CrowdedServerTest {
     site.run(wait - 500);
     assertThat(write.isGranted()).isFalse();
     site.run(1_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norIntoOneThatOtherNodesSent(int shard) {
+    site.latency = _ -> 6_000;
+    for (int round = 0; round < 20; round++) {
+      for (int call = 0; call < 4; call++) {
+        site.confirmed(0, "cart");
+      }
+      site.run(6_100);
+    }
+    slowDownAndGuess(4);
+    CallGate.Permit write = ask("'effect':'write'");
+    site.latency = _ -> 6_000;
+    site.run(7_500);
+    for (int call = 0; call < 4; call++) {
+      site.confirmed(shard, "cart");
+    }
+
+    site.run(1_000);
+    assertThat(write.isGranted()).isFalse();
+    site.run(10_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  /** Six calls are long overdue at a server with room for any number. The guesses take 8 s. */
+  private CallGate.Permit writeBehindGuessesAndSlowCalls() {
+    site.run(4_000, 20, () -> site.confirmed(0, "cart"));
+    site.latency = _ -> 60_000;
+    for (int call = 0; call < 6; call++) {
+      site.confirmed(0, "cart");
+    }
+    site.latency = _ -> 100;
+    site.run(5_000, 2, () -> site.confirmed(0, "cart"));
+    site.latency = _ -> 8_000;
+    site.run(300, 100, () -> site.guess(0, new CallGate.Bid(0.9, 900, false), true));
+    site.latency = _ -> 100;
+    site.run(10);
+    return ask("'effect':'write'");
+  }
+
+  @Test
+  void slowCallsFromBeforeItHaveNotOvertakenIt() {
+    CallGate.Permit write = writeBehindGuessesAndSlowCalls();
+    assertThat(write.isGranted()).isFalse();
+
+    site.run(8_500);
+
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  @KnownBug("held-write")
+  void norDoesItWaitForLaterOnesAtAServerWithRoom() {
+    fillWithGuesses(4);
+    CallGate.Permit write = ask("'effect':'write'");
+    site.latency = _ -> 25_000;
+    for (int call = 0; call < 6; call++) {
+      site.confirmed(0, "cart");
+    }
+
+    site.run(8_500);
+
     assertThat(write.isGranted()).isTrue();
   }
 
