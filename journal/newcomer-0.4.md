@@ -33,7 +33,7 @@ Four went into doubt, and each page arrived once. The rebuild ended by itself, a
 | --- | --- |
 | One coordinator of each region under `coordinators`, as the guide asked, is too few for `init`. Its message was clear. | The guide asks for five. |
 | We waited for `status` to show that the rebuild was done. With one spare, it goes on saying "no replica answers on e0", and exits with 5. | The guide names the warning that goes away. |
-| The first workflow after the loss took 30 s, against the guide's 5 s. Its reads were done in 31 ms, and its page then queued for 30,002 ms. | The limits and the known issues now name this wait. |
+| The first workflow after the loss took 30 s, against the guide's 5 s. Its reads were done in 31 ms, and its page then queued for 30,002 ms. | [Calls from before a write no longer hold it](bugs/held-write.md). |
 
 That wait is `ServerGate.HELD_MILLIS`, by its length and by reading. The page followed a discarded hedge, and its server also had the slow writes, so it [looked full](writes-and-later-calls.md).
 It did not repeat in the two other losses, where nothing was guessed, nor once beside slow writes with no loss.
@@ -60,5 +60,5 @@ What was misread came from writing the files as an operator would: [a comment, o
 
 ## The manual's limits
 
-Five limits in the guides can give a wrong answer, a leak, a needless doubt or a long wait under the defaults, and had no row among [the known issues](../docs/known-issues.md). Each has one now, and none has a marked test:
+Five limits in the guides can give a wrong answer, a leak, a needless doubt or a long wait under the defaults, and had no row among [the known issues](../docs/known-issues.md). Each has one now, and a marked test:
 a POST that is answered from memory, a copy that no shard sees, a dead worker's job, an empty 2xx under an HTML type, and the wait above.

@@ -22,5 +22,5 @@ The first version had the cleaner throw when its own backup was not whole. `Riva
 On real processes and SeaweedFS, with `keep` 2 and a backup every 10 s, a chunk that all backups shared was overwritten. The next backup found it, warned and deleted nothing. The one after was whole, the last was restored, and the marker left with its chunk.
 The time that the second reading adds to a restore was not measured.
 
-**Left.** Changed bytes are unseen until their turn comes. If that takes longer than `keep` backups, as in a bucket of over 1.7 GiB at the defaults, whole backups can be deleted meanwhile, and there is none until the chunk has been found and sent again.
+**Left.** Changed bytes are unseen until their turn comes. If that takes longer than `keep` backups, as in a bucket of over 1.7 GiB at the defaults, whole backups can be deleted meanwhile, and there is none until the chunk has been found and sent again. `UnreadDamageTest` is marked.
 An object that a server answers with an error is marked like any other, but stops a `restore` that needs it, which cannot tell that from an outage. `--before` gets past it.

@@ -13,6 +13,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.Masks;
 import dev.forkline.testkit.FreePorts;
+import dev.forkline.testkit.KnownBug;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -121,6 +122,14 @@ class HttpCallsTest extends Rig {
         .as("a tool of text may answer with a page, but a marked challenge is never its own")
         .isInstanceOf(
             header.startsWith("Content-Type") ? Outcome.Succeeded.class : Outcome.Unknown.class);
+  }
+
+  @Test
+  @KnownBug("RP2")
+  void aToolsOwnEmptyReplyUnderAnHtmlTypeAppliesAWrite() throws Exception {
+    server.script = request -> request.reply(204, "", "Content-Type: text/html; charset=utf-8");
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Succeeded.class);
   }
 
   @Test

@@ -430,6 +430,32 @@ class CopiesAcrossShardsTest {
     assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
   }
 
+  @Test
+  @KnownBug("unseen-copy")
+  void aGuessThatReachesTheToolByAnotherAddressFailsNoStep() {
+    other.stage.redefine("logs", "url", "http://alias.test/logs");
+    guess("b");
+
+    lookAndGet(BUSY);
+    pass(1_000);
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  @KnownBug("unseen-copy")
+  void norDoesOneThatOutlivesItsTimeOut() {
+    ToWorker.Read guess = guess("b");
+    pass(TIMEOUT_MILLIS);
+    other.end(guess, new Outcome.Unknown("timed out", 0));
+    pass(2 * TIMEOUT_MILLIS);
+
+    lookAndGet(BUSY);
+    pass(1_000);
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+  }
+
   private Story askWith(String steps) {
     var story = new Story("steps: [" + steps + "]", 0, 2);
     story.deliveringKeyMail = false;

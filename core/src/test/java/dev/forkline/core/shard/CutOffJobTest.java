@@ -6,9 +6,11 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.WorkerEffect;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A leader and a real desk, with a job of half an hour, and a link that can be cut. */
 class CutOffJobTest {
   private final Story story = new Story("steps: [{id: search, tool: search}]");
-  private final WorkerState state = new WorkerState();
+  private WorkerState state = new WorkerState();
   private final List<CallId> stopped = new ArrayList<>();
   private boolean linked = true;
 
@@ -103,6 +105,35 @@ class CutOffJobTest {
 
     assertThat(story.status("w")).isEqualTo(Status.COMPLETED);
     assertThat(story.reads).hasSize(1);
+  }
+
+  /** Its memory goes with it, and another worker gets the leader's orders. */
+  private void replaceTheWorker() {
+    state = new WorkerState();
+    story.stage.picked = new WorkerId("w2", "first");
+    story.on(new Event.WorkerLost(Story.WORKER));
+    story.on(new Event.WorkerJoined(story.stage.picked));
+    pass(60_000);
+  }
+
+  @Test
+  void oneWhoseWorkerDiesIsMadeAgainAndKeepsItsPlace() {
+    start();
+
+    replaceTheWorker();
+
+    assertThat(story.reads).hasSize(2);
+    assertThat(story.permits.open).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("orphaned-job")
+  void andAnotherWorkerCancelsTheFirst() {
+    CallId job = start();
+
+    replaceTheWorker();
+
+    assertThat(stopped).contains(job);
   }
 
   @Test

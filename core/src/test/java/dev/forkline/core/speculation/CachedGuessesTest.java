@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Mode;
+import dev.forkline.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -92,6 +93,21 @@ class CachedGuessesTest {
   @ParameterizedTest
   @EnumSource
   void norDoesOneGetTheReplyToAnotherWorkflowsWrongGuess(Mode mode) {
+    assertNoPageRestsOnAWrongGuess(GET, mode);
+  }
+
+  @Test
+  @KnownBug("remembered-post")
+  void norAtAServerThatAnswersAPostFromMemory() {
+    assertNoPageRestsOnAWrongGuess("'method':'POST'", Mode.SPECULATIVE);
+  }
+
+  @Test
+  void thereASerialRunPagesNobody() {
+    assertNoPageRestsOnAWrongGuess("'method':'POST'", Mode.SERIAL);
+  }
+
+  private void assertNoPageRestsOnAWrongGuess(String fields, Mode mode) {
     Drill drill =
         drill(
             """
@@ -100,7 +116,7 @@ class CachedGuessesTest {
               - {id: check, tool: logs, args: {of: "${{ steps.a.culprit }}"}}
               - {id: page, tool: chat, if: steps.check.sick}
             """,
-            GET);
+            fields);
     drill.mode = mode;
     drill.answers("a", "{'culprit':'db'}").answers("check", "{'sick':false}").train(10);
     drill.answers("a", "{'culprit':'web'}").answers("check", this::throughTheCache).run();
