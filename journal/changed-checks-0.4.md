@@ -115,7 +115,16 @@ Another model read only the changes that their authors had listed, and ran no te
 
 ## After the whole run on `4f5a945e`
 
-Nobody else has read these two.
+A model that changed none of these read them, and ran none.
 
-- `PipelineTest` now expects the refusal over a folder that it has emptied, and then removes that folder.
-- The checker's test no longer asks its saved record for a forgery of V241. That is weaker: the record is older than the rule, and has no such approval.
+| Check | Verdict |
+| --- | --- |
+| `PipelineTest` | Stricter. It also expects the documented refusal over an empty folder, and every earlier assertion stands. |
+| The checker's test, V241 | It was weaker. A new saved record now has forgeries of V240 and V241. |
+| Oracle, `RetryRules`; `OutputCheckTest`, GW7 | Stricter. The old case is the first of five rows. |
+| `UploadTest`, `RivalsTest` | As strict. The old assertion stays beside an earlier refusal, and the draws are the same. |
+| `FourthFormatWorkflows` | As strict. It waits for a doubt that it asserted at once, and no promise says how soon that shows. |
+| `VoteDuringAppendTest` | As strict. It sets its scene again only where the append never reached the race, and passes only once it has. |
+| [The copies of outside cases](outside-cases-0.4.md#outdated) | Each keeps its assertions, and changes only what a stated rule requires. `copy-ahead-of-the-group` and `data-of-76b0e516` check more. One is weaker: `newer-syntax-slips` sought syntax that the gate overlooks, and its copy uses `hash.sha256`, which the gate names. |
+
+That model then [changed the checker's V53, V89, V107 and V132](final-check-0.4.md#rules-that-changed). Nobody else has read that yet.

@@ -34,14 +34,13 @@
 ## Checks that are due
 
 - No tester has tried Kubernetes, the bound on dialling, the console's new pages, or the testers' own fixes.
-- [Several checks are weaker](changed-checks-0.4.md). The checker's loosened V53, V89 and V107 were read once. V54 and V89 [failed on overloaded cores](final-check-0.4.md#every-run), and were not traced.
-- No test forges a record for V241, since the saved one has no such approval. Save a new record, and take V241 off the list in `alive.test.mjs`.
+- [Several checks are weaker](changed-checks-0.4.md). The checker's V89 [cannot see every early read](final-check-0.4.md#failed-rules-traced), and excuses most retries.
 - `ContractTest` timed out again on overloaded cores, untraced.
 - These have no figure by themselves: 12 shards, `Prefer: wait`, the guard's sums, the trim of gossip, the workers' strain, and two cuts of garbage.
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. [The trial of memory](one-plan-of-memory.md#a-second-trial) left the budgets of pools and peers empty.
 - Six seeds about copies were traced, but not replayed with their fixes.
 - [The outside cases](outside-cases-0.4.md) ran whole on `7b6b7031`, and not since. `stalls/failover-on-full-cores` with 24 shards needs a quiet machine.
-- Not run on this code: the whole checker, a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
+- Not run on this code: a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
 
 ## Whole runs of CI
 
