@@ -16,7 +16,7 @@ Our first guess was the rig, whose relays had run out of files. They had, but on
 | --- | --- |
 | Several requests in flight to a follower | Reasoned only. Recovery's rules rest on one request at a time, and a batch waits for the one before it anyway. |
 | Always 4 MiB a request | Reasoned only. A follower hears nothing while a request is on the wire, so a line under 8 MB a second would start elections. |
-| **As much as the line carried in two heartbeats' time**, from 512 KiB to 4 MiB | Chosen: `AppendSize`. An entry's first part also waits for the rest, so a batch takes one round trip. No message changed. |
+| **As much as the line carried in two heartbeats' time**, from 512 KiB to 4 MiB, and [less on a heap under 4 GiB](bugs/catching-up-fills-a-small-heap.md) | Chosen: `AppendSize`. An entry's first part also waits for the rest, so a batch takes one round trip. No message changed. |
 | More shards | It only moves the wall, and a cluster cannot grow while a region is lost. |
 | Count the queue for the log as the node's delay | Reasoned only. One namespace's large values would stop the others' guesses. |
 | **Count it as its namespace's delay** | Chosen. The controller already takes such a wait from the side threads. |

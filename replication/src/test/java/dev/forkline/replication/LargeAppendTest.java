@@ -1,6 +1,7 @@
 package dev.forkline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.forkline.replication.wire.Message;
 import java.time.Duration;
@@ -37,6 +38,8 @@ class LargeAppendTest extends ClusterStory {
 
   @Test
   void aFarFollowerGetsAWholeEntryAtOnce() throws Exception {
+    assumeTrue(Runtime.getRuntime().maxMemory() >= 2L << 30, "a smaller heap sends less at once");
+
     assertThat(recordsInRequests(4, 80)).anyMatch(records -> records >= 4);
   }
 

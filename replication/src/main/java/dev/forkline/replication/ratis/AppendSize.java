@@ -11,11 +11,19 @@ final class AppendSize {
   /** A full batch of facts fits. */
   static final long MOST_BYTES = 8 * LEAST_BYTES;
 
+  /** A node that catches up is sent a request for each of its shards at once. */
+  private static final long REQUESTS_IN_A_HEAP = 1024;
+
   private final long affordableNanos;
+  private final long mostBytes;
   private long bytes = LEAST_BYTES;
 
-  /** {@code affordableNanos} is how long one exchange may take. */
-  AppendSize(long affordableNanos) {
+  /**
+   * @param affordableNanos how long one exchange may take
+   * @param heapBytes this node's, which stands for its follower's
+   */
+  AppendSize(long affordableNanos, long heapBytes) {
+    mostBytes = Math.clamp(heapBytes / REQUESTS_IN_A_HEAP, LEAST_BYTES, MOST_BYTES);
     this.affordableNanos = affordableNanos;
   }
 
@@ -28,7 +36,7 @@ final class AppendSize {
   void answered(long sentBytes, long tookNanos) {
     if (sentBytes >= LEAST_BYTES) {
       double fits = (double) sentBytes * affordableNanos / Math.max(1, tookNanos);
-      bytes = Math.clamp((long) fits, LEAST_BYTES, MOST_BYTES);
+      bytes = Math.clamp((long) fits, LEAST_BYTES, mostBytes);
     }
   }
 

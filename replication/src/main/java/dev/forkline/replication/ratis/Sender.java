@@ -68,7 +68,7 @@ final class Sender extends LogAppenderBase {
     held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
     heartbeatNanos = MILLISECONDS.toNanos(server.properties().minRpcTimeoutMs()) / 3;
-    size = new AppendSize(2 * heartbeatNanos);
+    size = new AppendSize(2 * heartbeatNanos, Runtime.getRuntime().maxMemory());
     header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(server.getId().toByteString())

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class AppendSizeTest {
   private static final long MILLI = 1_000_000;
 
-  private final AppendSize size = new AppendSize(300 * MILLI);
+  private AppendSize size = new AppendSize(300 * MILLI, 8L << 30);
 
   private long settleOn(long roundTripMillis, long bytesPerMilli) {
     for (int i = 0; i < 20; i++) {
@@ -29,6 +29,13 @@ class AppendSizeTest {
 
     assertThat(settleOn(100, 5_000)).isBetween(950_000L, 1_050_000L);
     assertThat(settleOn(100, 500)).isEqualTo(LEAST_BYTES);
+  }
+
+  @Test
+  void aSmallHeapGetsOneRecordAtATime() {
+    size = new AppendSize(300 * MILLI, 256 << 20);
+
+    assertThat(settleOn(100, 50_000)).isEqualTo(LEAST_BYTES);
   }
 
   @Test
