@@ -65,8 +65,9 @@ final class Coordinator extends Host {
                 limiter.guard,
                 new GateRules(world, limiter.guard, catalog, planner),
                 () -> cluster.oracle.guardAdmittedSpeculation(),
+                limiter::stayAwake,
                 onHedge)
-            : new CountedGate(world, new OpenGate(), null, () -> {}, onHedge);
+            : new CountedGate(world, new OpenGate(), null, () -> {}, () -> {}, onHedge);
   }
 
   long clock() {

@@ -23,6 +23,7 @@ final class CountedGate implements CallGate {
   private final CallGate gate;
   private final @Nullable GateRules rules;
   private final Runnable onSpeculation;
+  private final Runnable onUnjudged;
   private final Consumer<Target> onHedge;
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
@@ -33,9 +34,11 @@ final class CountedGate implements CallGate {
       CallGate gate,
       @Nullable GateRules rules,
       Runnable onSpeculation,
+      Runnable onUnjudged,
       Consumer<Target> onHedge) {
     this.onHedge = onHedge;
     this.onSpeculation = onSpeculation;
+    this.onUnjudged = onUnjudged;
     this.world = world;
     this.gate = gate;
     this.rules = rules;
@@ -173,7 +176,11 @@ final class CountedGate implements CallGate {
 
     @Override
     public boolean isUnjudged() {
-      return permit.isUnjudged();
+      boolean unjudged = permit.isUnjudged();
+      if (unjudged) {
+        onUnjudged.run();
+      }
+      return unjudged;
     }
 
     @Override

@@ -59,6 +59,14 @@ final class Limiter implements LeaseProtocol.Cluster {
     sendBy(newsAt);
   }
 
+  /** A failure awaits a view of its server, and only a guard that reports gets one. */
+  void stayAwake() {
+    newsAt = node.clock();
+    if (sendAt == NEVER) {
+      sendBy(newsAt);
+    }
+  }
+
   private void post(Coordinator to, Mail mail) {
     cluster.network.send(node, to, () -> to.limiter.receive(node.name, mail));
   }

@@ -212,8 +212,10 @@ final class Term {
       }
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
-      case Effect.Consult(int shard, var message) ->
-          cluster.toLeader(node, shard, term -> term.handle(new Event.Consulted(message)));
+      case Effect.Consult(int shard, var message) -> {
+        cluster.oracle.consulted(message);
+        cluster.toLeader(node, shard, term -> term.handle(new Event.Consulted(message)));
+      }
       case Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _, _)) ->
           cluster.oracle.observed(workflow.key(), step);
       case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->

@@ -101,7 +101,8 @@ record CopyRules(World world, History history) {
     Long unsettledAt = history.unsettledAt.ceiling(failed.sentAt - lostMillis - slack);
     boolean shardWasSilent =
         world.mix().has(Fault.LOG_STALL)
-            && retry.sentAt - failed.endedAt >= failed.tool.timeoutMillis();
+            && (retry.sentAt - failed.endedAt >= failed.tool.timeoutMillis()
+                || history.questions.hadOneUnsettledAt(failed, slack));
     return copiesBeside(failed)
             .filter(it -> it.sentAt <= failed.endedAt + slack)
             .anyMatch(it -> !it.equals(retry) && isExtraOrLost(it, failed))

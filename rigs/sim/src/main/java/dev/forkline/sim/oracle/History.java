@@ -64,6 +64,8 @@ final class History {
   /** Whether a node may know nothing of a worker that an earlier leader has used. */
   boolean workersLinkToSome;
 
+  final RepeatedQuestions questions = new RepeatedQuestions();
+
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;
 

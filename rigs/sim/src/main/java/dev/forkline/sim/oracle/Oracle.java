@@ -4,6 +4,7 @@ import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.CopyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToolCall;
@@ -125,6 +126,13 @@ public final class Oracle {
   /** A guard lets a guess or a hedge through. From now on it counts that as open. */
   public void guardAdmittedSpeculation() {
     history.firstSpeculatedAt = Math.min(history.firstSpeculatedAt, world.now());
+  }
+
+  /** A leader writes to another shard about copies. */
+  public void consulted(CopyMessage message) {
+    if (message instanceof CopyMessage.Questions asked) {
+      history.questions.note(asked, world.now());
+    }
   }
 
   /** A leader meets a planted bug, and may set a workflow aside with all that it has not logged. */

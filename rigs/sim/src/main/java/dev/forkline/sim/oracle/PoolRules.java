@@ -23,8 +23,10 @@ import java.util.stream.Stream;
 record PoolRules(World world, History history) {
   private static final String NO_WORKER = " has no worker";
 
-  boolean explainsRead(Course course, ScriptStep.Use use, String error) {
-    return explains(course, use, error, turnAt(course, course.steps.size()));
+  /** A read's turn can come before the step ahead of it is committed, and is checked elsewhere. */
+  boolean explainsRead(Course course, ScriptStep.Use use, String error, long turnAt) {
+    long from = Math.min(turnAt(course, course.steps.size()), turnAt);
+    return explains(course, use, error, Math.max(from, course.startedAt));
   }
 
   /** An item's time begins once the batches before it are over. */

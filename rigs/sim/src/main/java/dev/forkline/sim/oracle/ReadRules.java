@@ -112,7 +112,7 @@ record ReadRules(World world, History history) {
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
     int step = course.steps.size();
-    if (new PoolRules(world, history).explainsRead(course, use, error)) {
+    if (new PoolRules(world, history).explainsRead(course, use, error, turnAt)) {
       return;
     }
     for (Exchange read : history.exchanges) {
