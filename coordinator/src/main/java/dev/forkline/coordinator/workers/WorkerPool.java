@@ -367,6 +367,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** Called at every pulse. */
   public void check() {
+    losses.stoodStill(deafMillis());
     pulsedAt = ClusterClock.monotonicMillis();
     for (WorkerLink worker : byId.values()) {
       if (worker.fallsSilent()) {

@@ -17,14 +17,17 @@ public final class WorkerLosses {
   /** Of one group. Past this, the oldest loss counts even if that worker comes back. */
   private static final int MAX_WORKERS = 64;
 
+  /** In a longer stall a worker can come, take a call from another node, and go. */
+  private static final long BRIEF_STALL_MILLIS = 500;
+
   private static final class Group {
     final SequencedMap<WorkerId, Long> lostAt = new LinkedHashMap<>();
     long forgottenAt = Long.MIN_VALUE;
   }
 
   private final LongSupplier clock;
-  private final long startedAt;
   private final Map<@Nullable PoolId, Group> groups = new HashMap<>();
+  private long watchesSince;
 
   /** The clock must be monotonic. */
   public WorkerLosses(LongSupplier clock) {
@@ -33,7 +36,7 @@ public final class WorkerLosses {
 
   public WorkerLosses(LongSupplier clock, long startedAt) {
     this.clock = clock;
-    this.startedAt = startedAt;
+    watchesSince = startedAt;
   }
 
   public synchronized void lost(WorkerId worker) {
@@ -67,8 +70,15 @@ public final class WorkerLosses {
         >= clock.getAsLong() - millis;
   }
 
-  /** Whether the node has run for that long, and so would know. */
-  public boolean reachesBack(long millis) {
-    return startedAt < clock.getAsLong() - millis;
+  /** The node has heard nothing for so long, up to now. */
+  public synchronized void stoodStill(long millis) {
+    if (millis > BRIEF_STALL_MILLIS) {
+      watchesSince = clock.getAsLong();
+    }
+  }
+
+  /** Whether the node has run for that long without a stall, and so would know. */
+  public synchronized boolean reachesBack(long millis) {
+    return watchesSince < clock.getAsLong() - millis;
   }
 }

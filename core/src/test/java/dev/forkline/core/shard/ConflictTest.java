@@ -206,6 +206,18 @@ class ConflictTest {
     assertTheNextReplyCounts();
   }
 
+  @Test
+  void orWasPausedForAllOfThatWorkersLife() {
+    story.submit("a");
+    story.pass(2_000);
+    story.stage.losses().stoodStill(2_000);
+    story.failOver();
+
+    story.end(story.reads.getLast(), new Outcome.Rejected("a copy", false));
+
+    assertTheNextReplyCounts();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

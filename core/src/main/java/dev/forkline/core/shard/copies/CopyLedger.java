@@ -158,6 +158,7 @@ public final class CopyLedger {
     long inheritedUntil = sentAt == 0 ? 0 : sentAt + timeout + skewMillis;
     Workers workers = context.node.workers();
     WorkerLosses losses = workers.losses();
+    losses.stoodStill(workers.deafMillis()); // This thread may be the first to wake.
     // A copy that was running then had left at most a time-out before, and its worker after that.
     long reach = context.now() + timeout + skewMillis;
     boolean hasLost = hasLostAWorker(pool, reach - failure.sentAt());

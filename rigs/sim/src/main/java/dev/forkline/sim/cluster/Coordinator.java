@@ -74,6 +74,11 @@ final class Coordinator extends Host {
     return world.now() + skew;
   }
 
+  @Override
+  void woke(long millis) {
+    links.losses().stoodStill(millis);
+  }
+
   /** The hostile planner takes no orders. */
   boolean mayGuess() {
     return catalog.definitions.guessing().enabled() || cluster.setting.hostilePlanner();
