@@ -127,4 +127,6 @@ A model that changed none of these read them, and ran none.
 | `VoteDuringAppendTest` | As strict. It sets its scene again only where the append never reached the race, and passes only once it has. |
 | [The copies of outside cases](outside-cases-0.4.md#outdated) | Each keeps its assertions, and changes only what a stated rule requires. `copy-ahead-of-the-group` and `data-of-76b0e516` check more. One is weaker: `newer-syntax-slips` sought syntax that the gate overlooks, and its copy uses `hash.sha256`, which the gate names. |
 
-That model then [changed the checker's V53, V89, V107 and V132](final-check-0.4.md#rules-that-changed). Nobody else has read that yet.
+That model then [changed the checker's V53, V89, V107 and V132](final-check-0.4.md#rules-that-changed). Another model read the last of those changes, and the others only as their author listed them. All make V53 and V89 excuse what [the manual](../docs/reference/limits.md) excuses, and V89 is weak as a result: it excuses 96% of the time that retries take.
+
+That reader also read the simulator's two rules of `ef043353`. Both are looser. A pool's read may now date its turn by its own record. A refusal is excused if its leader had any question about copies open for a whole time-out, in a seed with a stalled log, even one about another call.

@@ -73,3 +73,46 @@ Each needs machines of its own, since one machine cannot hold the load, its rig 
 1. At the peak, what do three regions, the loss of one, and backups to a bucket add to the wait? The first run's machines were starved. It gets 16 machines, with more for the workers.
 2. How does capacity grow from 3 coordinators to 24? They get 2 cores each, as [before](earlier-figures.md#capacity), so that the rig stays small.
 3. Is 17,000 a second within 5% of a light load on the same cluster and build? The earlier reference was another's. It runs on the release's last code, as does a loss of power.
+
+### Regions and backups
+
+[A region's loss first ended in a collapse](far-followers.md), which is mended. Backups ran on the first of those clusters, with no delay between its regions (7b6b7031, seeds 150113 and 150114), to SeaweedFS on a machine of its own. All 1,197,756 workflows were right.
+
+| Arrivals | p50 / p99, s |
+| --- | --- |
+| Three minutes with backups off | 8.55 / 17.21 |
+| The minute of the first backup | 8.50 / 17.15 |
+| Four minutes between two | 8.54 / 17.22 |
+| The minute of the second | 8.57 / 17.42 |
+
+Each took about a minute and uploaded all of its 6.8 GiB. At that rate the history turns over in under five minutes, so nothing could be reused.
+
+### Capacity
+
+`parallel` mode on a34be510, with two shards to a coordinator, seeds from 151036, and 35 s measured after 30. The two clusters ran side by side, with 100 and 800 workers. No workflow was wrong.
+
+| Workflows a second for each three coordinators | 100 | 400 | 500 | 600 | 700 | 800 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 coordinators: p50 / p99, s | 12.9 / 24.3 | Cold: 14.1 / 26.6 | 12.9 / 25.0 | 13.0 / 25.0 | 15.9 / 27.8 | 15.6 / 28.5 |
+| 24 coordinators | 12.9 / 24.8 | 13.6 / 25.6 | 15.1 / 54.0 | 15.9 / 57.8 | | |
+
+So 3 hold 600 a second, and 24 hold 3,200 but not 4,000: **between 67% and 83% of linear, against a goal of 90%.** At 4,000, six of the 24 were from 6% to 31% idle, and a few refused work. The others' counters were too large to fetch.
+The small cluster's patience of 40 s was too short, so up to 17 workflows in a run were late. The large one's first run was cold, and failed with 7,460 late. Two more missed their start.
+
+### 17,000 a second again: void
+
+The same 84 machines' worth ran 455ce3b4, trained, with seeds from 154070. The hosts took up to 55% of a coordinator's time, and 61% of a generator's. About 280,000 workflows were open instead of 160,000, and some nodes refused work.
+That cannot answer a question about 5%, so we ended it after 330 s. By then 4,897,825 workflows had been checked, and none was wrong. No light load was run, so [the second climb](#the-second-climb) stays the only figure.
+
+### A loss of power, on the last code
+
+d7cfb497, trained, at the peak on three coordinators with 12 shards, with seeds 155006 and 155007. The hosts took 13% to 22% of the coordinators' time, so the times are upper bounds.
+All 839,994 workflows were right, no write repeated, and none stayed in doubt. **The run failed all the same: 198 were not done within 120 s.**
+
+| What | Measured | Goal |
+| --- | --- | --- |
+| From the restart until most shards had a leader | 19 s. The slowest submission of the 10 s before the loss took 40 s. | 8 s |
+| Until the usual wait | About 180 s, with a second coordinator's loss at 160 s | 30 s |
+| With one of three down, and guessing in full | 8.55 / 17.1 s, on 6.5 cores of coordinators and 4.1 of workers | 8 cores |
+
+The first node to be ready took nine of the twelve shards, cold, with 27,000 workflows. Nothing paces such a backlog yet.
