@@ -37,3 +37,15 @@ Our first guess was the rig, whose relays had run out of files. They had, but on
 | Checked; wrong; late; in doubt | 1,350,728; 0; **659,471**; 6 unread | 1,402,802; 0; 0; 51, none of a write that had arrived |
 
 The two runs had different hosts, and the first had only two relays to a machine.
+
+## Each change by itself
+
+Three coordinators of 8 cores, 80 ms apart, with 3 shards and 600 workflows a second in `parallel` mode, for 110 s from cold (d7cfb497 with one class changed, seed 153001). One run each.
+
+| Build | Most open workflows; 7,800 would be usual | p50 / p99, s |
+| --- | --- | --- |
+| Neither | 38,600, and still rising by 500 a second | 75 / 102, with 20,902 of 57,067 late |
+| Only the backlog counts as delay | 26,600, and level for the last 30 s | We stopped its tools before the report was written. |
+| Only the larger requests | 9,200, and then 8,300 | 13.6 / 25.7, with none late or retried |
+
+So the larger requests are the cure. Counting the backlog bounds the queue, but late, and at three times the usual count.
