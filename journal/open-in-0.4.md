@@ -14,7 +14,7 @@
 
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to [5.1 s](figures-0.4.md#failover) with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
-- After a restart of all coordinators the wait takes 90 s to recover, and under overload accepted work takes 2.3 times as long. [Both](climb.md#faults-at-the-peak-on-13-machines) are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
+- After a restart of all coordinators the wait takes [90 to 180 s](climb.md#a-loss-of-power-on-the-last-code) to recover, and under overload accepted work takes [2.3 times as long](climb.md#faults-at-the-peak-on-13-machines). Both are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
 
 ## Goals for the wait
 
@@ -29,7 +29,7 @@
 
 - A pace for backlogs.
 - Schedules and hooks, which are dropped, and [parts of sign-in](sign-in-and-audit.md#left-out).
-- For cost: flat state, [the small trims](small-costs.md) of leaders, ids and expiry, and [the rest of opaque outputs](opaque-outputs.md#what-was-not-built). A step costs [0.8 of 0.3's](cost-of-the-merge.md#after-the-redesigns).
+- For cost: flat state, [the small trims](small-costs.md) of leaders, ids and expiry, and [the rest of opaque outputs](opaque-outputs.md#what-was-not-built). A step costs [0.77 of 0.3's](../docs/benchmarks.md#cpu).
 
 ## Checks that are due
 
@@ -40,7 +40,8 @@
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. [The trial of memory](one-plan-of-memory.md#a-second-trial) left the budgets of pools and peers empty.
 - Six seeds about copies were traced, but not replayed with their fixes.
 - [The outside cases](outside-cases-0.4.md) ran whole on `7b6b7031`, and not since. `stalls/failover-on-full-cores` with 24 shards needs a quiet machine.
-- Not run on this code: a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
+- 17,000 a second needs [a run on quiet hosts](climb.md#17000-a-second-again-void), with a light load on the same cluster.
+- `bin/test` passed on 2 cores, but took 30 minutes on a busy machine, and 44 minutes of CPU. The goal of 12 is missed. Of 2,000 starts of a cluster, 24 ran. CI has not passed three times running.
 
 ## Whole runs of CI
 
@@ -56,3 +57,5 @@
 | `538322fe`, beside other work | 35 min | Lint, an outdated hint in `DocumentsTest`, and a race that 2,000 seeds had reached only by luck |
 | `4f5a945e`, alone | 25.4 min | Two of 6,839: `PipelineTest` left an empty folder, which `--prune` now refuses, and the checker's saved record had no case for V241. |
 | `4ede5dca`, alone | 25.5 min | Nothing. The 15 outside cases of `early`, `reports` and `firstmonth` then held on it, and `forkline demo` passed. |
+| `a34be510`, on 24 cores beside other work | 39 min | One of 6,915: a comment's format |
+| `d7cfb497`, alone | 28 min | One of 6,936: the planted bug `skip-the-logs-fsync` no longer compiled, since it went by a line's number. It now names its line, and is caught. |
