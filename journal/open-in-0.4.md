@@ -20,7 +20,7 @@
 
 [The benchmarks](../docs/benchmarks.md#the-operators-wait) have each row, and [the figures](figures-0.4.md) every run.
 
-- Slower than 0.3: [quiet `incident`](bugs/stray-failures-at-a-quiet-server.md), which has no marked test yet; `parallel` mode; warm `storm`; and `overflow`.
+- Slower than 0.3: [quiet `incident`](bugs/stray-failures-at-a-quiet-server.md); `parallel` mode; warm `storm`; and `overflow`.
 - Missed: quiet `triage`, `remedy` and `incident`; the advised runbooks; chains while the load doubles; the draft model's median; cold `outage`'s median; warm `storm`'s p99.
 - Scouts and a rise in load both wait for a server that takes writes to [prove its room](proving-room-sooner.md). Each cure so far raised the doubts.
 - The p99 after 429s is 37 to 65% longer than 0.3's, and [no back-off wins that back for free](no-invented-queue.md#a-second-look-at-the-end-of-04). The draft model's example has not run on a cluster.

@@ -73,3 +73,14 @@ The rig serves its tools from its main thread, and dates a call when it reads it
 
 In the second, three tries of each of four steps "arrived" within 30 ms. In the last, the excess came 36 ms after the sample with the longest queue.
 So a slow rig alone gives these verdicts. That it caused the first run's is inferred.
+
+## Again on `455ce3b4`
+
+All 21 cases of `early`, `reports`, `firstmonth`, `growth` and `reshape` held. The four of `stalls` ran three at a time on 12 cores, beside a fault run, and only one held.
+
+| Case | Result |
+| --- | --- |
+| `failover-on-slow-disks` | Held, at 3.6 s |
+| `equally-slow-disks` | **Failed:** 12 shards had an election, and the slowest submission took 13.8 s. It is a known issue. |
+| `failover-on-full-cores` | **Failed:** 3.9, 5.3 and 3.9 s, against 5 |
+| `hand-over-stops-every-shard` | Broke, as before: it assumes 24 shards. Its copy was not run again. |
