@@ -7,6 +7,8 @@
 | What | Next |
 | --- | --- |
 | A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed, and have marked tests. Only giving up early GETs would end them. |
+| [Two seeds](bugs/two-untraced-seeds.md) show a read that fails for a copy, and a limit that is passed. | Trace them. **A fix may be left to try.** |
+| A workflow that is set aside [checks a resolved output as its list's first row](bugs/parked-item.md). A new leader can [miss a dropped read's `Retry-After`](bugs/dropped-pause.md). | Both have marked tests. **A fix is left to try.** |
 | During an upgrade from 0.3, other shards' guesses that follow each other [are not seen](asking-about-copies.md#what-cannot-be-asked). | It cannot be told from a true rejection. It has a marked test. |
 | A read that waits at its worker can pass `max_rate`, and an order on a pool's line can leave within a `Retry-After`. A new leader can call within one, where a copy may have caused it. | The first two are stated limits, for [these reasons](bugs/three-rare-seeds.md#why-the-first-two-stay-as-limits). |
 

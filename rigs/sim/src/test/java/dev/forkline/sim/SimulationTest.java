@@ -58,6 +58,18 @@ class SimulationTest {
     assertThat(kept(30_139_896, 1).seeds()).isOne();
   }
 
+  @Test
+  @KnownBug("copy-in-a-seed")
+  void anotherWorkflowsExtraCopyFailsNoRead() {
+    assertThat(kept(30_349_862, 1).seeds()).isOne();
+  }
+
+  @Test
+  @KnownBug("limit-in-a-seed")
+  void aToolGetsNoMoreWritesAtOnceThanItDeclares() {
+    assertThat(kept(30_322_093, 1).seeds()).isOne();
+  }
+
   private static Campaign kept(long first, long count) {
     Campaign campaign = Campaign.run(first, count, THREADS, 5);
     assertThat(campaign.failures()).as("replay one with: forkline sim --replay SEED").isEmpty();
