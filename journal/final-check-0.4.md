@@ -49,6 +49,18 @@ All were on 10 January, on six cores up to run 10 and then on eight, with `-XX:T
 | 14 | `46b38f53`, 65143 | The part with the growth, the regions and every epilogue | Passed, in 15 minutes |
 | 15 | `b18bc101`, 65152 | The part that upgrades from `4cd04b30`, cut to four episodes on purpose | **V89 failed once.** All else held. |
 
+## The last runs
+
+| Commit, seeds | What | Result |
+| --- | --- | --- |
+| `455ce3b4`, 160001 | `forkline faults` for 600 s, with partitions, clocks, disks and a pool, on 12 cores | Passed: 70,969 workflows |
+| `d7cfb497`, 17001 to 17003 | The checker in three parts, on 20 cores that were 83% busy: five replicas, `--deadly`, an upgrade from 0.3, a growth, a lost region and every epilogue | Every rule held, in 4.5 million cases, and every promise had some. Time ran out for two of the 64 episodes. |
+| With [the last fix](bugs/skipped-pause-stays-charged.md), 17004 | Those two episodes | Passed |
+| `63ba3f55`, 300,000 from 20000000 | The simulator | **Four failed:** 20053978, 20104639 and 20179949 by the simulator's faults, and 20296602 for [a paused node](bugs/paused-node-vouches.md). All are mended. |
+| `d7cfb497`, 350,000 from 30000000 | The simulator, until time ran out | **Ten failed.** Six are mended by that last fix: 30016574, 30072587, 30126300, 30135911, 30172044 and 30259016. Open are [30044068](bugs/parked-item.md), [30139896](bugs/dropped-pause.md), [30322093 and 30349862](bugs/two-untraced-seeds.md). |
+
+[A loss of power](climb.md#a-loss-of-power-on-the-last-code) ran on separate machines. No whole CI ran after the last fix: `core`'s tests, `SimulationTest`, and lint up to the simulator did.
+
 ## Failed rules, traced
 
 None was a fault of the product.

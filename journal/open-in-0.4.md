@@ -41,7 +41,8 @@
 - These have no figure by themselves: 12 shards, `Prefer: wait`, the guard's sums, the trim of gossip, the workers' strain, and two cuts of garbage.
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. [The trial of memory](one-plan-of-memory.md#a-second-trial) left the budgets of pools and peers empty.
 - Six seeds about copies were traced, but not replayed with their fixes.
-- [The outside cases](outside-cases-0.4.md) ran whole on `7b6b7031`, and not since. `stalls/failover-on-full-cores` with 24 shards needs a quiet machine.
+- [The outside cases](outside-cases-0.4.md) ran whole on `7b6b7031`, and 25 of them since. `stalls/failover-on-full-cores` with 24 shards needs a quiet machine.
+- Of a million new seeds, [650,000 ran](final-check-0.4.md#the-last-runs).
 - 17,000 a second needs [a run on quiet hosts](climb.md#17000-a-second-again-void), with a light load on the same cluster.
 - `bin/test` passed on 2 cores, but took 30 minutes on a busy machine, and 44 minutes of CPU. The goal of 12 is missed. Of 2,000 starts of a cluster, 24 ran. CI has not passed three times running.
 
