@@ -15,6 +15,7 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
+import dev.forkline.testkit.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,8 @@ class FixtureWriter {
     cluster.up();
     cluster.down();
     Path config = directory.resolve("config/c0.yaml");
-    Files.writeString(config, Files.readString(config) + "history: " + AGES + "\n");
+    Files.writeString(
+        config, Files.readString(config) + "history: " + AGES + "\n" + SixthFormatCatalog.CONFIG);
     cluster.up();
     api = cluster.api();
   }
@@ -76,12 +78,13 @@ class FixtureWriter {
   }
 
   @Test
-  void write() throws Exception {
+  void write(@TempDir Path scratch) throws Exception {
     Files.createDirectories(fixture.directory());
     listShapes();
     defineTools();
     new FourthFormatWorkflows(api, tools).start();
     new SixthFormatWorkflows(api, tools).start();
+    new SixthFormatCatalog(api).define();
     startEnded();
     startOpen();
     startHalfDone();
@@ -93,6 +96,9 @@ class FixtureWriter {
     }
     Files.writeString(fixture.seenFile(), seen.toPrettyString() + "\n");
 
+    try (var server = new S3Server(scratch)) {
+      new FixtureBucket(fixture, server).save(api);
+    }
     assertThat(snapshots()).isZero();
     pack("log");
     Files.deleteIfExists(fixture.backup());

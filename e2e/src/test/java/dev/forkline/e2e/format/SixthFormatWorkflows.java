@@ -13,7 +13,12 @@ import java.util.List;
 
 /** A fixture's workflows that stand in the middle of what only format 6 and later can store. */
 record SixthFormatWorkflows(Api api, ToolServer tools) {
-  static final List<String> TOOLS = List.of("renew", "revert", "notify", "find");
+  static final List<String> TOOLS = List.of("renew", "revert", "notify", "find", "tell", "wordy");
+
+  /** Several blocks once it is compressed. */
+  private static final String WORDY = "é, and so on".repeat(30_000);
+
+  private static final int TAIL_FROM = WORDY.length() - 1_000;
 
   void start() {
     tool("renew", "effect: 'write'");
@@ -21,6 +26,8 @@ record SixthFormatWorkflows(Api api, ToolServer tools) {
     tool("revert", "effect: 'write'").answers(Reply.status(500));
     startUndoUnderALock();
     startSettled();
+    startGuardedApprovals();
+    startCompressed();
 
     start(
             "listening",
@@ -66,6 +73,48 @@ record SixthFormatWorkflows(Api api, ToolServer tools) {
     start("settled", "{steps: [{id: 'a', tool: 'checked'}]}").ends("completed");
   }
 
+  private void startGuardedApprovals() {
+    Tool tell = tool("tell", "effect: 'write'");
+    start("for-sre", "{steps: [{id: 'ok', approval: {message: 'On?', approvers: ['sre']}}]}")
+        .stops("waiting");
+    start(
+            "barring",
+            """
+            {steps: [{id: 'ok', approval: {message: 'On?', not_starter: true,
+                                           notify: {tool: 'tell', args: {}}}}],
+             output: '${{ workflow.url }}'}
+            """)
+        .stops("waiting");
+    tell.awaitCalls(1);
+    admin("first").post("/workflows/barring/refuse", json("{step: 'ok'}")).is(200);
+    admin("second").post("/workflows/barring/resume", "").isCreated();
+    workflow("barring:r1").stops("waiting");
+    tell.awaitCalls(2);
+  }
+
+  private Api admin(String name) {
+    JsonNode made =
+        api.post("/tokens", json("{name: '%s', role: 'admin'}", name)).isCreated().json();
+    return api.withToken(made.path("token").asText());
+  }
+
+  /** Outputs of one block and of many, which a later step has yet to read. */
+  private void startCompressed() {
+    tool("wordy", "effect: 'read'")
+        .answers(
+            call -> Reply.ok("{text: '%s'}", WORDY.substring(call.args().path("from").asInt())));
+    start(
+            "compressed",
+            """
+            {steps: [{id: 'whole', tool: 'wordy', args: {from: 0}},
+                     {id: 'tail', tool: 'wordy', args: {from: %s}},
+                     {id: 'go', signal: {}}],
+             output: '${{ [steps.whole.text, steps.tail.text] }}'}
+            """
+                .replace("%s", "" + TAIL_FROM))
+        .stops("waiting");
+  }
+
   /** After a restore, nobody can know whether the notice has already been sent. */
   void finish(boolean restored) {
     assertThat(api.get("/workflows?label=service=cart").is(200).json().findValuesAsText("id"))
@@ -86,8 +135,28 @@ record SixthFormatWorkflows(Api api, ToolServer tools) {
     api.post("/workflows/rounds/approve", json("{step: 'each.1.ask.ok'}")).is(200);
     assertThat(outputOf("rounds")).isEqualTo(json("[{ask: 7}, {ask: 7}]"));
 
-    assertThat(tools.tool("renew").calls()).isEmpty();
-    assertThat(tools.tool("revert").calls()).isEmpty();
+    api.post("/workflows/compressed/signals/go", "1").is(200);
+    assertThat(outputOf("compressed"))
+        .map(JsonNode::asText)
+        .containsExactly(WORDY, WORDY.substring(TAIL_FROM));
+
+    finishGuardedApprovals();
+    List.of("renew", "revert", "tell", "wordy")
+        .forEach(tool -> assertThat(tools.tool(tool).calls()).as(tool).isEmpty());
+  }
+
+  private void finishGuardedApprovals() {
+    api.post("/workflows/for-sre/approve", json("{step: 'ok'}")).isProblem(403);
+    assertThat(workflow("barring:r1").stops("waiting").at("/waiting/barred"))
+        .isEqualTo(json("['root', 'second']"));
+    admin("third").post("/workflows/barring:r1/approve", json("{step: 'ok'}")).is(200);
+    assertThat(outputOf("barring:r1").asText())
+        .isEqualTo("https://ops.example/#/default/workflows/barring");
+
+    assertThat(api.get("/audit?by=first").is(200).json().findValuesAsText("action"))
+        .containsExactly("refuse");
+    assertThat(api.get("/audit?by=second").is(200).json().findValuesAsText("target"))
+        .containsExactly("barring");
   }
 
   private JsonNode outputOf(String id) {

@@ -15,6 +15,7 @@ import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
+import dev.forkline.testkit.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,12 +80,32 @@ class StoredFormatTest {
   @MethodSource("fixtures")
   @Tag("long")
   void aBackupIsRestored(Fixture fixture) throws IOException {
+    restore(fixture, Command.LAUNCHER, "restore", fixture.backup());
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixturesWithBuckets")
+  @Tag("long")
+  void aBucketIsRestored(Fixture fixture, @TempDir Path scratch) throws Exception {
+    try (var server = new S3Server(scratch)) {
+      new FixtureBucket(fixture, server).fill();
+      String endpoint = "AWS_ENDPOINT_URL=" + server.endpoint();
+      restore(fixture, "env", endpoint, Command.LAUNCHER, "restore", FixtureBucket.PLACE);
+    }
+  }
+
+  static Stream<Fixture> fixturesWithBuckets() throws IOException {
+    return Fixture.all().stream().filter(fixture -> fixture.format() >= Formats.SIXTH);
+  }
+
+  /** {@code command} lacks only the config. */
+  private void restore(Fixture fixture, Object... command) throws IOException {
     fixture.unpack("log", cluster);
     Command.run("rm", "-rf", cluster.directory().resolve("c0")).exits(0);
     Files.writeString(
         cluster.directory().resolve("config/token"), "a-new-token-for-a-new-cluster-".repeat(2));
-    Command.forkline("restore", fixture.backup(), cluster.directory().resolve("config/c0.yaml"))
-        .exits(0);
+    Path config = cluster.directory().resolve("config/c0.yaml");
+    Command.run(Stream.concat(Stream.of(command), Stream.of(config)).toArray()).exits(0);
     cluster.up();
     Command.forkline("token", "keep", "--dir", cluster.directory()).exits(0);
     cluster.forkline("release", "cluster").exits(0);
@@ -219,6 +240,7 @@ class StoredFormatTest {
     }
     if (fixture.format() >= Formats.SIXTH) {
       new SixthFormatWorkflows(api, tools).finish(restored);
+      new SixthFormatCatalog(api).assertKept();
     }
   }
 

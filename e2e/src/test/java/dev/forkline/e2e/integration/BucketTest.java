@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +96,7 @@ class BucketTest {
 
     restore();
     restoreTheOlderOnTwoMachines(indexes().getFirst());
+    restorePastAChangedChunk();
   }
 
   private void loseTheLeaderWhileTheBucketStalls() throws Exception {
@@ -164,6 +168,33 @@ class BucketTest {
     assertThat(second).contains("shown before " + upTo);
     assertThat(directory.resolve("d1/founding"))
         .hasSameBinaryContentAs(directory.resolve("d0/founding"));
+  }
+
+  /** It harms the largest chunk that the newest backup has brought, whose name stays listed. */
+  private void restorePastAChangedChunk() throws Exception {
+    Set<String> keys = bucket.list("");
+    String index =
+        keys.stream().filter(key -> key.contains("/backups/")).max(String::compareTo).orElseThrow();
+    String newest = index.split("/backups/", 2)[1];
+    String brought = ".*/groups/.*/" + Long.parseLong(newest.split("-", 2)[0]) + "-.*";
+    var chunks = new HashMap<String, byte[]>();
+    for (String key : keys.stream().filter(it -> it.matches(brought)).toList()) {
+      chunks.put(key, bucket.get(key));
+    }
+    var largest =
+        Collections.max(chunks.entrySet(), Comparator.comparingInt(it -> it.getValue().length));
+    largest.getValue()[0] ^= 1;
+    bucket.put(largest.getKey(), largest.getValue());
+    machine.write(
+        "lone.yaml",
+        "{id: c0, role: coordinator, data: lone, token_file: token, listen: '127.0.0.1:%d', replicas: 1}"
+            .formatted(FreePorts.inARow(3) + 1));
+
+    var restore =
+        machine.command(Machine.ROOT.resolve("bin/forkline"), "restore", PLACE, "lone.yaml");
+
+    assertThat(machine.run(restore).exits(0).out())
+        .contains(newest + " is not whole", "OLDER", "shown before " + indexes().getFirst());
   }
 
   private void run(int count) throws InterruptedException {
