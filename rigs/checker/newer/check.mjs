@@ -540,11 +540,11 @@ function guessesAndHedges(calls) {
 function earlyReads(calls, finals) {
   return [...groupBy(calls, nameOf)].flatMap(([name, own]) => {
     const placeOf = (call) => RUNBOOKS[finals.get(name)?.runbook]?.steps.findIndex(({ id }) => id === call.step);
-    return own.filter(
-      (call) =>
-        !call.key &&
-        own.some((other) => placeOf(other) < placeOf(call) && call.arrived < other.replied + QUICKEST_COMMIT),
-    );
+    const follows = (call, ms) => own.some((one) => placeOf(one) < placeOf(call) && call.arrived < one.replied + ms);
+    // That reply may still have been on its way, so a later call is perhaps early.
+    return own
+      .filter((call) => !call.key && finals.get(name)?.mode !== "serial" && follows(call, DELIVERY))
+      .map((call) => ({ ...call, perhaps: !follows(call, QUICKEST_COMMIT) }));
   });
 }
 
@@ -560,7 +560,9 @@ export function sparedBefore(attempts, extras, stalls) {
     const aftermath = status === 429 ? MINUTE : DELIVERY;
     const served = replied - stalls[i - 1];
     if (served > until) return sum;
-    if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + aftermath)) return sum;
+    const mayCount = (extra) => status === 429 || !extra.perhaps;
+    if (!extras.some((one) => mayCount(one) && one.arrived <= replied && arrived <= one.replied + aftermath))
+      return sum;
     until = Math.min(until, served + MINUTE + DELIVERY);
     return (sum += call.arrived - arrived);
   });
