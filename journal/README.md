@@ -206,6 +206,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [The baseline](baseline.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [The waits of release 0.3, run by run](final-waits.md)
+- [The figures of release 0.4, run by run](figures-0.4.md)
 - [The waits that are still missed](missed-waits.md)
 - [Guessing on real Prometheus replies](real-replies.md)
 - [What shared reads gain](shared-reads.md)

@@ -12,16 +12,16 @@
 
 ## Stalls
 
-- On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
+- On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to [5.1 s](figures-0.4.md#failover) with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
 - After a restart of all coordinators the wait takes 90 s to recover, and under overload accepted work takes 2.3 times as long. [Both](climb.md#faults-at-the-peak-on-13-machines) are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
 
 ## Goals for the wait
 
-[The benchmarks](../docs/benchmarks.md#on-call-runbooks) have each row. Most ran once, and many on busy cores, which voids them. They need a quiet run.
+[The benchmarks](../docs/benchmarks.md#the-operators-wait) have each row, and [the figures](figures-0.4.md) every run.
 
-- Seem met: [real runbooks by GET](early-gets.md), at 2.8 times serial, before the evidence was made stricter. Prepared `triage`, steady chains, and the draft model at a low rate.
-- Missed: GETs within 3% of POSTs; quiet `triage`, `remedy` and `incident`; the advised median; chains while the load doubles; the draft model at 3 a second; warm `storm`'s p99.
+- Slower than 0.3: [quiet `incident`](bugs/stray-failures-at-a-quiet-server.md), which has no marked test yet; `parallel` mode; warm `storm`; and `overflow`.
+- Missed: quiet `triage`, `remedy` and `incident`; the advised runbooks; chains while the load doubles; the draft model's median; cold `outage`'s median; warm `storm`'s p99.
 - Scouts and a rise in load both wait for a server that takes writes to [prove its room](proving-room-sooner.md). Each cure so far raised the doubts.
 - The p99 after 429s is 37 to 65% longer than 0.3's, and [no back-off wins that back for free](no-invented-queue.md#a-second-look-at-the-end-of-04). The draft model's example has not run on a cluster.
 
