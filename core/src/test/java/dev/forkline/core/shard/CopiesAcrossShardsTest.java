@@ -701,6 +701,27 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
+  void anOptionalReadUnderADeadlineGetsItsWholeRetryForAfterACopy() {
+    String steps = RUNBOOK.replace("retry_for: 1s", "retry_for: 1s, on_error: continue");
+    asker = new Story("deadline: 2s\n" + steps, 0, 2);
+    asker.deliveringKeyMail = false;
+    var full = new Outcome.NotApplied("HTTP 429", 0, true);
+    ToWorker.Read guess = guess("b");
+    lookAndGet(full);
+    long turnAt = asker.now();
+    pass(10);
+    other.end(guess, Story.success("1"));
+
+    while (asker.status("a") == Status.RUNNING) {
+      asker.end(asker.reads.getLast(), full);
+      pass(10);
+    }
+
+    assertThat(asker.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(asker.now() - turnAt).isBetween(1_000L, 1_300L);
+  }
+
+  @Test
   void aPassingRefusalSendsNoMessage() {
     lookAndGet(DOWN);
     asker.pass(199);

@@ -3,6 +3,7 @@ package dev.forkline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.sim.world.Race;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -35,6 +36,11 @@ class SimulationTest {
         20_104_639,
         20_179_949,
         20_296_602,
+        30_016_574,
+        30_072_587,
+        30_126_300,
+        30_135_911,
+        30_172_044,
         500_027_198,
         500_177_764,
         500_429_231,
@@ -44,6 +50,12 @@ class SimulationTest {
       })
   void promisesHoldInTheRarestSeeds(long seed) {
     assertThat(kept(seed, 1).seeds()).isOne();
+  }
+
+  @Test
+  @KnownBug("dropped-pause")
+  void theRetryAfterOfAnEarlierLeadersDroppedReadIsKept() {
+    assertThat(kept(30_139_896, 1).seeds()).isOne();
   }
 
   private static Campaign kept(long first, long count) {

@@ -76,9 +76,11 @@ final class ReadBudget {
     pollMillis += millis;
   }
 
-  /** The rest of a pause is not waited out. */
-  void endPause(long now) {
-    chargedTo = Math.min(chargedTo, now);
+  /** Skips no more of a pause than was given back, since all of it was charged. Returns its end. */
+  long shortenPause(long givenMillis, long now) {
+    long endsAt = Math.max(now, chargedTo - givenMillis);
+    chargedTo = Math.min(chargedTo, endsAt);
+    return endsAt;
   }
 
   long retryMillis() {

@@ -156,8 +156,7 @@ final class ReadRetries {
     excusedMillis += millis;
     if (isOver) {
       forgiven = failures;
-      retryAt = Math.min(retryAt, now);
-      budget.endPause(now);
+      retryAt = Math.min(retryAt, budget.shortenPause(millis, now));
     }
   }
 
